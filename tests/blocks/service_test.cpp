@@ -7,6 +7,12 @@ namespace {
 using namespace std::chrono_literals;
 using Serving = ServiceTest;
 
+SnapshotLease lease_of(ArrayId array, LogIndex at) {
+  SnapshotLease lease{.index = {{kHome, at}}};
+  lease.arrays.add(number(array));
+  return lease;
+}
+
 TEST_F(Serving, ElementsComeFromBlobsAndPatches) {
   EXPECT_EQ(ask(get(kHome, 0, 3)), 0U);
   replace(call(1), 0, counting_from(100));
@@ -52,7 +58,7 @@ TEST_F(Serving, ASnapshotLastsAsLongAsItsLease) {
   ask(Element{kHome, call(2), 0, {ElementOp::Kind::kWrite, kSecondArray, kShape}});
   world.run_for(60s);
   const LogIndex at = ask(Observe{kHome, {kArray}}).changed;
-  leases.snapshots = {{{kArray}, {{kHome, at}}}};
+  leases.snapshots = {lease_of(kArray, at)};
   replace(call(3), 0, counting_from(200));
   replace(call(4), 0, counting_from(300));
   world.run_for(60s);
@@ -75,7 +81,7 @@ TEST_F(Serving, ALeasedSnapshotOutlastsCheckpointsAndARestartOfAllNodes) {
   replace(call(1), 0, counting_from(100));
   ask(put(call(2), 0, 100));
   const LogIndex at = ask(Observe{kHome, {kArray}}).changed;
-  leases.snapshots = {{{kArray}, {{kHome, at}}}};
+  leases.snapshots = {lease_of(kArray, at)};
   world.run_for(1s);
   replace(call(3), 0, counting_from(200));
   for (std::uint64_t sequence = 4; sequence < 2000; ++sequence)
@@ -102,7 +108,7 @@ TEST_F(Serving, OnlyABackupReadsADroppedArrayAndOnlyUntilItEnds) {
     for (const NodeId node : replicas_of(kHome)) backup.send(net::request({node}, renew));
     world.run_for(10s);
   };
-  lease({{{kArray}, {{kHome, at}}}});
+  lease({lease_of(kArray, at)});
   replace(call(2), 0, counting_from(200));
   replace(call(3), 1, counting_from(300));
   net::call(*world.node(NodeId{1}), {NodeId{0}}, DropArray{kHome, kArray}, {},
@@ -170,7 +176,7 @@ TEST_F(Serving, AReplicaDoesNotWaitForAnOldBlobThatItsPeersHaveDeleted) {
   const LogIndex at = ask(Observe{kHome, {kArray}}).changed;
   replace(call(2), 0, counting_from(200));
   world.run_for(10s);
-  leases.snapshots = {{{kArray}, {{kHome, at}}}};
+  leases.snapshots = {lease_of(kArray, at)};
   start(2);
   world.run_for(20s);
   EXPECT_EQ(nodes[2]->blobs.missing(kHome), 0U);

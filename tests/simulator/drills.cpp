@@ -74,11 +74,12 @@ bool Drills::run_some() {
   // Each restarts or fails nodes that the lost one would be needed for.
   if (cluster_.lost(workload_.plan.fragile)) return true;
   const std::uint64_t choice = random_.below(8);
-  if (choice > 3) return true;
+  if (choice > 4) return true;
   const bool passed = audit_.cluster_recovers() && (choice == 0   ? start_on_wrong_folders()
                                                     : choice == 1 ? fail_during_swap()
                                                     : choice == 2 ? take_catalog_back()
-                                                                  : fail_during_split());
+                                                    : choice == 3 ? fail_during_split()
+                                                                  : snapshot_in_parts());
   return passed && audit_.cluster_recovers() && audit_.everything_can_be_read();
 }
 

@@ -40,6 +40,10 @@ class Drills {
   bool needs_no_loss();
   bool lose_disk_in_split(GroupId parent, const std::vector<NodeId>& voters);
   bool split_on_full_disks(const std::vector<NodeId>& voters);
+  // A caller takes snapshots an array at a time, while a group has yet to hear of its last commit
+  // and another caller commits.
+  bool snapshot_in_parts();
+  void delay_resolution(Caller& caller, const std::vector<Block>& blocks);
 
   // All must work with no operator while those nodes are down, and once they return, perhaps empty.
   bool do_without(const std::vector<NodeId>& failed);

@@ -128,6 +128,7 @@ Plan make_plan(Random& random) {
   if (plan.replaces_disks) std::erase_if(plan.faults, loses_data);
   plan.server.catalog.split_after.reset();
   if (random.chance(0.3)) plan.server.catalog.split_after = random.between(0ms, 500ms);
+  if (random.chance(0.5)) plan.arrays_in_part = random.chance(0.7) ? 1 : 2;
   return plan;
 }
 

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/thresholds.hpp"
 #include "simworld/random.hpp"
 #include "store/client/client.hpp"
 #include "store/server/server.hpp"
@@ -76,6 +77,7 @@ struct Plan {
   Duration between_operations{};
   Duration latency{};
   Duration disk_delay{};
+  std::int64_t arrays_in_part = threshold(Threshold::kArraysInSnapshotPart);
   server::ServerOptions server;
   store::ClientOptions client;
 

@@ -79,6 +79,7 @@ class Simulation {
   World world_;
   Tracer tracer_;
   Plan plan_;
+  ScopedThreshold parts_{Threshold::kArraysInSnapshotPart, plan_.arrays_in_part};
   Ledger ledger_{world_};
   Cluster cluster_{world_, plan_, ledger_};
   Workload workload_{world_, plan_, ledger_};

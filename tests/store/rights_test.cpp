@@ -444,8 +444,10 @@ TEST_F(Rights, OnlyAReaderCanKeepOldVersions) {
   const auto is_kept_by_bob = [&](std::uint64_t holder) {
     const Snapshot old{
         run(ann, &Client::snapshot, scope(), blocks::HandleLengths{}, std::nullopt)->index};
+    blocks::SnapshotLease lease{.index = old.index};
+    lease.arrays.add(number(array));
     for (const auto& [node, server] : servers)
-      bob.tap.send(net::request({node}, blocks::Renew{{{{array}, old.index}}, {}, holder, 1}));
+      bob.tap.send(net::request({node}, blocks::Renew{{lease}, {}, holder, 1}));
     EXPECT_THAT(fill(ann, array, kGuardedGroup, holder), IsOk());
     world.run_for(20s);
     return read_at(ann, old, array, kGuardedGroup).ok();
@@ -453,6 +455,19 @@ TEST_F(Rights, OnlyAReaderCanKeepOldVersions) {
   EXPECT_FALSE(is_kept_by_bob(1));
   share(Right::read);
   EXPECT_TRUE(is_kept_by_bob(2));
+}
+
+TEST_F(Rights, SnapshotsOfTooManyArraysAreRefusedAndTheOthersKept) {
+  const Snapshot old{
+      run(ann, &Client::snapshot, scope(), blocks::HandleLengths{}, std::nullopt)->index};
+  blocks::Renew renew{
+      {{.index = old.index, .number = 1}, {.index = old.index, .number = 2}}, {}, 1, 1};
+  renew.snapshots[0].arrays.add(number(array));
+  renew.snapshots[1].arrays.add(0, UINT64_MAX);
+  EXPECT_EQ(send(ann, renew), Code::kSnapshotLost);
+  EXPECT_THAT(fill(ann, array, kGuardedGroup, 8), IsOk());
+  world.run_for(20s);
+  EXPECT_THAT(read_at(ann, old, array, kGuardedGroup), Gives(7));
 }
 
 }  // namespace

@@ -1,7 +1,6 @@
 #include "store/blocks/leases.hpp"
 
 #include <algorithm>
-#include <functional>
 #include <limits>
 #include <set>
 
@@ -11,19 +10,35 @@ namespace {
 constexpr Ticks kRememberFor = 8;
 constexpr Ticks kSilentWhenIdle = 2;
 constexpr Ticks kMissedRenewal = 3;
-// Renewals of anything new are ignored beyond this many of each kind.
-constexpr std::size_t kMaxLeases = std::size_t{1} << 18;
+// Beyond so many, only the calls that silence_of() has been asked about are renewed.
+constexpr std::size_t kMaxCalls = std::size_t{1} << 18;
+constexpr std::size_t kRoomOfHolder = 16;
 
-// Whether any of these, which are in order, reads the array at an index in [since, until).
-bool any_reads(const auto& lower_bound, const auto& end, GroupId group, ArrayId array,
-               LogIndex since, LogIndex until) {
-  return std::ranges::any_of(std::array{array, kEveryArray}, [&](ArrayId named) {
-    const auto first = lower_bound(Leases::Snapshot{group, named, since});
-    return first != end && *first < Leases::Snapshot{group, named, until};
-  });
+std::size_t room_of(const SnapshotLease& snapshot) {
+  return snapshot.arrays.runs().size() + snapshot.index.size();
+}
+
+std::set<std::uint64_t> numbers_of(const std::vector<SnapshotLease>& snapshots) {
+  std::set<std::uint64_t> numbers;
+  for (const SnapshotLease& snapshot : snapshots) numbers.insert(snapshot.number);
+  return numbers;
+}
+
+Status no_room() {
+  return fault(Code::kSnapshotLost,
+               "a step may lose its snapshot, as a node can keep no more of this user's. Run "
+               "fewer steps at once, or open fewer arrays");
 }
 
 }  // namespace
+
+std::vector<SnapshotLease> within(std::vector<SnapshotLease> snapshots,
+                                  const std::set<GroupId>& groups) {
+  for (SnapshotLease& snapshot : snapshots)
+    std::erase_if(snapshot.index, [&](const auto& at) { return !groups.contains(at.first); });
+  std::erase_if(snapshots, [](const SnapshotLease& snapshot) { return snapshot.index.empty(); });
+  return snapshots;
+}
 
 void Leases::tick() {
   ++now_;
@@ -33,7 +48,7 @@ void Leases::tick() {
 }
 
 void Leases::renew(const CallId& call) {
-  if (calls_.size() < kMaxLeases || calls_.contains(call)) calls_[call] = {now_, now_};
+  if (calls_.size() < kMaxCalls || calls_.contains(call)) calls_[call] = {now_, now_};
 }
 
 Ticks Leases::silence_of(const CallId& call) {
@@ -47,43 +62,62 @@ bool Leases::was_renewed(const CallId& call, Ticks within) const {
   return lease != calls_.end() && !lease->second.lapsed && now_ - lease->second.renewed <= within;
 }
 
-Leases::Holder& Leases::holder_of(const Reader& reader) {
-  return holders_.try_emplace(reader.holder, Holder{.reader = reader}).first->second;
+Leases::Holder* Leases::holder_of(const Reader& reader) {
+  if (const auto known = holders_.find(reader.holder); known != holders_.end())
+    return &known->second;
+  std::size_t& used = room_used_[reader.user];
+  if (used + kRoomOfHolder > options_.lease_room) return nullptr;
+  used += kRoomOfHolder;
+  return &(holders_[reader.holder] = {.reader = reader});
 }
 
 Status Leases::renew(const Reader& holder, std::uint64_t sequence,
-                     std::vector<Snapshot> snapshots) {
-  if (holders_.size() >= kMaxLeases && !holders_.contains(holder.holder)) return {};
-  Holder& known = holder_of(holder);
+                     std::vector<SnapshotLease> snapshots) {
+  Holder* const found = holder_of(holder);
+  if (found == nullptr) return snapshots.empty() ? Status{} : no_room();
+  Holder& known = *found;
   if (known.reader.user != holder.user)
     return fault(Code::kDenied, "the snapshots are another user's");
   if (sequence < known.sequence) return {};
-  if (!holder.user.empty())
-    std::erase_if(snapshots, [](const auto& one) { return std::get<ArrayId>(one) == kEveryArray; });
-  std::ranges::sort(snapshots);
-  const auto is_in = [](const std::vector<Snapshot>& all) {
-    return [&all](const Snapshot& one) { return std::ranges::binary_search(all, one); };
-  };
-  std::erase_if(known.taken, std::not_fn(is_in(snapshots)));
-  std::erase_if(snapshots, is_in(known.taken));
-  if (std::ranges::none_of(snapshots, is_in(known.snapshots))) known.since = now_;
-  release(known);
-  snapshots.resize(std::min(snapshots.size(), kMaxLeases - snapshots_.size()));
-  snapshots_.insert(snapshots.begin(), snapshots.end());
+  std::erase_if(known.taken, [named = numbers_of(snapshots)](std::uint64_t number) {
+    return !named.contains(number);
+  });
+  std::erase_if(snapshots, [&](const SnapshotLease& one) {
+    return known.taken.contains(one.number) || one.arrays.empty() || one.index.empty();
+  });
+  const std::set<std::uint64_t> before = numbers_of(known.snapshots);
+  if (std::ranges::none_of(snapshots, [&](const auto& one) { return before.contains(one.number); }))
+    known.since = now_;
   known.sequence = sequence;
   known.renewed = now_;
   known.silence_before = 0;
-  known.snapshots = std::move(snapshots);
   known.reader = holder;
-  return std::exchange(known.news, {});
+  return hold(known, std::move(snapshots)) ? std::exchange(known.news, {}) : no_room();
+}
+
+// A holder names its oldest first, so a new snapshot never displaces one that is kept.
+bool Leases::hold(Holder& holder, std::vector<SnapshotLease> snapshots) {
+  release(holder);
+  std::size_t& used = room_used_[holder.reader.user];
+  const std::size_t named = snapshots.size();
+  holder.snapshots.reserve(named);
+  for (SnapshotLease& snapshot : snapshots) {
+    if (used + room_of(snapshot) > options_.lease_room) continue;
+    used += room_of(snapshot);
+    const SnapshotLease& kept = holder.snapshots.emplace_back(std::move(snapshot));
+    for (const auto& [group, index] : kept.index) places_.emplace(group, index, &kept.arrays);
+  }
+  return holder.snapshots.size() == named;
 }
 
 bool Leases::Holder::keeps(const OldVersions& versions) const {
-  const auto find = [this](const Snapshot& one) {
-    return std::ranges::lower_bound(snapshots, one);
-  };
-  return std::ranges::any_of(versions.groups, [&](GroupId group) {
-    return any_reads(find, snapshots.end(), group, versions.array, versions.since, versions.until);
+  return std::ranges::any_of(snapshots, [&](const SnapshotLease& snapshot) {
+    return snapshot.arrays.contains(number(versions.array)) &&
+           std::ranges::any_of(versions.groups, [&](GroupId group) {
+             const auto at = snapshot.index.find(group);
+             return at != snapshot.index.end() && at->second >= versions.since &&
+                    at->second < versions.until;
+           });
   });
 }
 
@@ -103,9 +137,7 @@ std::vector<Leases::Lent> Leases::list(const std::set<GroupId>& groups) const {
   std::vector<Lent> all;
   for (const auto& [id, holder] : holders_) {
     Lent lent{holder.reader, holder.sequence, now_ - holder.renewed + holder.silence_before};
-    std::ranges::copy_if(
-        holder.snapshots, std::back_inserter(lent.snapshots),
-        [&](const Snapshot& one) { return groups.contains(std::get<GroupId>(one)); });
+    lent.snapshots = within(holder.snapshots, groups);
     if (!lent.snapshots.empty()) all.push_back(std::move(lent));
   }
   return all;
@@ -122,14 +154,23 @@ std::vector<Leases::Lent> Leases::list_silent() const {
 }
 
 void Leases::adopt(const Lent& lent) {
-  if (holders_.size() >= kMaxLeases) return;
-  Holder& known = holder_of(lent.reader);
-  if (known.reader.user != lent.reader.user || lent.sequence < known.sequence) return;
-  std::set<Snapshot> all(lent.snapshots.begin(), lent.snapshots.end());
-  all.insert(known.snapshots.begin(), known.snapshots.end());
-  all.insert(known.taken.begin(), known.taken.end());
-  known.news = renew(lent.reader, lent.sequence, {all.begin(), all.end()});
-  known.silence_before = lent.silence;
+  Holder* const known = holder_of(lent.reader);
+  if (known == nullptr || known->reader.user != lent.reader.user || lent.sequence < known->sequence)
+    return;
+  std::map<std::uint64_t, SnapshotLease> by_number;
+  for (const std::uint64_t number : known->taken) by_number[number].number = number;
+  for (const auto* list : {&std::as_const(known->snapshots), &lent.snapshots}) {
+    for (const SnapshotLease& snapshot : *list) {
+      SnapshotLease& both = by_number[snapshot.number];
+      both.number = snapshot.number;
+      both.arrays.add(snapshot.arrays);
+      both.index.insert(snapshot.index.begin(), snapshot.index.end());
+    }
+  }
+  std::vector<SnapshotLease> all;
+  for (auto& [number, snapshot] : by_number) all.push_back(std::move(snapshot));
+  known->news = renew(lent.reader, lent.sequence, std::move(all));
+  known->silence_before = lent.silence;
 }
 
 std::vector<Reader> Leases::readers_of(const std::vector<OldVersions>& old) const {
@@ -150,8 +191,7 @@ std::vector<Reader> Leases::readers_of(const std::vector<OldVersions>& old) cons
 
 void Leases::take_snapshots(std::uint64_t holder, Status why) {
   Holder& known = holders_.at(holder);
-  std::ranges::copy(known.snapshots, std::back_inserter(known.taken));
-  std::ranges::sort(known.taken);
+  known.taken.merge(numbers_of(known.snapshots));
   release(known);
   known.news = std::move(why);
 }
@@ -164,7 +204,11 @@ void Leases::note_idleness() {
 }
 
 void Leases::release(Holder& holder) {
-  for (const Snapshot& snapshot : holder.snapshots) snapshots_.erase(snapshots_.find(snapshot));
+  for (const SnapshotLease& snapshot : holder.snapshots) {
+    room_used_[holder.reader.user] -= room_of(snapshot);
+    for (const auto& [group, index] : snapshot.index)
+      places_.erase({group, index, &snapshot.arrays});
+  }
   holder.snapshots.clear();
 }
 
@@ -174,24 +218,28 @@ void Leases::drop_holders(Ticks silence) {
     if (now_ - holder.renewed + holder.silence_before > silence) release(holder);
   }
   std::erase_if(holders_, [this](const auto& item) {
-    return item.second.snapshots.empty() && now_ - item.second.renewed > kRememberFor;
+    const Holder& holder = item.second;
+    if (!holder.snapshots.empty() || now_ - holder.renewed <= kRememberFor) return false;
+    room_used_[holder.reader.user] -= kRoomOfHolder;
+    return true;
   });
 }
 
 bool Leases::any_snapshot(GroupId group, ArrayId array, LogIndex since, LogIndex until) const {
-  const auto find = [this](const Snapshot& one) { return snapshots_.lower_bound(one); };
-  return any_reads(find, snapshots_.end(), group, array, since, until);
+  return since < until &&
+         std::any_of(places_.lower_bound({group, since, nullptr}),
+                     places_.lower_bound({group, until, nullptr}), [&](const auto& place) {
+                       return std::get<const RangeSet*>(place)->contains(number(array));
+                     });
 }
 
 std::set<LogIndex> Leases::of_backups(GroupId group, ArrayId array) const {
   std::set<LogIndex> indices;
   for (const auto& [id, holder] : holders_) {
     if (!holder.reader.is_backup || !holder.reader.user.empty()) continue;
-    const std::vector<Snapshot>& all = holder.snapshots;
-    for (const ArrayId named : {array, kEveryArray}) {
-      const auto end = std::ranges::upper_bound(all, Snapshot{group, named, UINT64_MAX});
-      for (auto at = std::ranges::lower_bound(all, Snapshot{group, named, 0}); at != end; ++at)
-        indices.insert(std::get<LogIndex>(*at));
+    for (const SnapshotLease& snapshot : holder.snapshots) {
+      if (snapshot.arrays.contains(number(array)) && snapshot.index.contains(group))
+        indices.insert(snapshot.index.at(group));
     }
   }
   return indices;

@@ -12,13 +12,17 @@
 #include "base/ids.hpp"
 #include "store/blocks/leftovers.hpp"
 #include "store/blocks/options.hpp"
+#include "store/blocks/protocol.hpp"
 #include "store/blocks/readers.hpp"
 
 namespace tarn::blocks {
 
+// The same snapshots, of only these groups.
+std::vector<SnapshotLease> within(std::vector<SnapshotLease> snapshots,
+                                  const std::set<GroupId>& groups);
+
 class Leases {
  public:
-  using Snapshot = std::tuple<GroupId, ArrayId, LogIndex>;
   // The versions of an array that were current for the indices [since, until).
   struct OldVersions {
     std::vector<GroupId> groups;  // By which a snapshot may name them.
@@ -32,7 +36,7 @@ class Leases {
     Reader reader;
     std::uint64_t sequence = 0;
     Ticks silence = 0;
-    std::vector<Snapshot> snapshots;
+    std::vector<SnapshotLease> snapshots;
     TARN_FIELDS(reader, sequence, silence, snapshots)
   };
 
@@ -46,8 +50,9 @@ class Leases {
   Ticks silence_of(const CallId& call);
   bool was_renewed(const CallId& call, Ticks within) const;
 
-  // As in Renew. Gives, once, why the holder's snapshots were taken, though it renews the rest.
-  Status renew(const Reader& holder, std::uint64_t sequence, std::vector<Snapshot> snapshots);
+  // As in Renew. Gives why some snapshots are not kept, though it renews the rest: once if they
+  // were taken, and each time if the last of them don't fit in their user's room.
+  Status renew(const Reader& holder, std::uint64_t sequence, std::vector<SnapshotLease> snapshots);
   // The snapshots that name any of these groups, by holder.
   std::vector<Lent> list(const std::set<GroupId>& groups) const;
   // The same for all groups, of the holders that have missed a renewal.
@@ -82,8 +87,8 @@ class Leases {
   struct Holder {
     std::uint64_t sequence = 0;
     Ticks renewed = 0;
-    std::vector<Snapshot> snapshots;  // In order, as are those below.
-    std::vector<Snapshot> taken;
+    std::vector<SnapshotLease> snapshots;
+    std::set<std::uint64_t> taken;  // By number.
     Status news;
     Reader reader;
     Ticks since = 0;           // When it last had none of these snapshots.
@@ -92,7 +97,10 @@ class Leases {
     bool keeps(const OldVersions& versions) const;
   };
 
-  Holder& holder_of(const Reader& reader);
+  // Null if it is new, and its user has no room left.
+  Holder* holder_of(const Reader& reader);
+  // Gives whether all of them fit.
+  bool hold(Holder& holder, std::vector<SnapshotLease> snapshots);
   void release(Holder& holder);
   void drop_holders(Ticks silence);
 
@@ -101,7 +109,9 @@ class Leases {
   bool was_idle_ = false;
   std::map<CallId, Call> calls_;
   std::map<std::uint64_t, Holder> holders_;
-  absl::btree_multiset<Snapshot> snapshots_;  // Of all the holders.
+  // The arrays of all the holders' snapshots, by where they are read.
+  absl::btree_set<std::tuple<GroupId, LogIndex, const RangeSet*>> places_;
+  std::map<std::string, std::size_t> room_used_;  // By each user.
 };
 
 // From a node whose replica has new peers. A holder that is paused can't tell it of its snapshots.

@@ -34,6 +34,8 @@ struct ServiceOptions {
   // Later transactions may pass a request until it has waited this long.
   Duration overtake_for = std::chrono::milliseconds(50);
   std::size_t max_waiters = 4096;  // In each group, behind locks; and as many again in all.
+  // For each user's snapshots on a node. Each takes one for a group or a run of arrays' IDs.
+  std::size_t lease_room = std::size_t{1} << 20;
 
   // A patch is folded once it holds this many elements, and a 32nd of its block. The fullest are
   // also folded while a group's patches hold more than `patch_budget` elements in all.

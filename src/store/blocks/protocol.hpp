@@ -373,15 +373,17 @@ struct DropArray {
 };
 
 struct SnapshotLease {
-  std::vector<ArrayId> arrays;
+  RangeSet arrays;
   std::map<GroupId, LogIndex> index;  // A node ignores the groups that it doesn't hold.
-  TARN_FIELDS(arrays, index)
+  std::uint64_t number = 0;           // Tells it from the holder's others.
+  TARN_FIELDS(arrays, index, number)
 };
 
 // To nodes, every kRenewInterval. Name a snapshot or a lock to every replica of its groups, and a
 // transaction, from its beginning, to every replica of any group that it may write or prepare.
 // A call that is not named for a few seconds lapses. `snapshots` replace those that the holder
 // named before, and last for minutes, so let go of the last with a message that names none.
+// kSnapshotLost: some snapshots have been taken away or refused, though all else is renewed.
 struct Renew {
   static constexpr net::Method kMethod = 315;
   static constexpr net::Lane kLane = net::Lane::kControl;

@@ -8,9 +8,6 @@
 
 namespace tarn::blocks {
 
-// In the lease of the operator's snapshot, it stands for more arrays than a node could list.
-inline constexpr ArrayId kEveryArray{};
-
 // A client whose snapshots keep old versions on one node.
 struct Reader {
   std::uint64_t holder = 0;  // As in Renew.

@@ -15,6 +15,9 @@ namespace {
 
 // For the node's own calls to other groups, which are made again at a later tick if they fail.
 constexpr Duration kDeadline = std::chrono::seconds(3);
+// Begins the leases in the log. Those of any other form are of programs that can't talk to this
+// build. The first form began with a count, which is never so large.
+constexpr std::uint64_t kFormOfLeases = (std::uint64_t{1} << 63) + 2;
 
 template <class Message>
 constexpr bool kOnlyFromNodes =
@@ -200,25 +203,16 @@ struct Service::Parts {
                   });
   }
 
-  void dispatch(const net::Caller& caller, const Renew& request, const Done<>& done) {
+  void dispatch(const net::Caller& caller, Renew request, const Done<>& done) {
     for (const CallId& call : request.calls) node.leases.renew(call);
     if (request.is_repeat)
       return done(fault(Code::kNotFound, "the node has forgotten the snapshots"));
-    std::vector<Leases::Snapshot> snapshots;
-    const std::set<GroupId> groups = groups_with_versions();
-    for (const SnapshotLease& snapshot : request.snapshots) {
-      for (const GroupId group : groups) {
-        const auto index = snapshot.index.find(group);
-        if (index == snapshot.index.end()) continue;
-        for (const ArrayId array : snapshot.arrays)
-          snapshots.emplace_back(group, array, index->second);
-      }
-    }
     const Reader reader{.holder = request.holder,
                         .user = caller.user,
                         .program_class = class_of(caller, request),
                         .is_backup = request.is_backup};
-    const Status news = node.leases.renew(reader, request.sequence, std::move(snapshots));
+    const Status news = node.leases.renew(
+        reader, request.sequence, within(std::move(request.snapshots), groups_with_versions()));
     news.ok() ? done(Nothing{}) : done(news);
   }
 
@@ -338,17 +332,20 @@ struct Service::Parts {
   // Call it once the host has read its log.
   void read_leases() {
     if (std::exchange(has_read_leases, true)) return;
-    const auto logged = wire::decode<ListLeases::Reply>(
+    const auto logged = wire::decode<std::pair<std::uint64_t, ListLeases::Reply>>(
         Buffer::adopt(node.host.label(replication::Label::kLeases)));
-    for (const Leases::Lent& lent : logged.value_or(ListLeases::Reply{})) node.leases.adopt(lent);
+    if (!logged || logged->first != kFormOfLeases) return;
+    for (const Leases::Lent& lent : logged->second) node.leases.adopt(lent);
   }
 
   // A holder that is paused can't tell a restarted node of its snapshots.
   void log_leases() {
     if (members.empty() || !node.host.log_health().ok() || node.blobs.was_full_lately()) return;
     const ListLeases::Reply silent = node.leases.list_silent();
-    node.host.set_label(replication::Label::kLeases,
-                        silent.empty() ? "" : std::string(wire::encode_flat(silent).text()));
+    node.host.set_label(
+        replication::Label::kLeases,
+        silent.empty() ? ""
+                       : std::string(wire::encode_flat(std::tie(kFormOfLeases, silent)).text()));
   }
 
   void tick() {

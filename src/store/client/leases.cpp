@@ -40,6 +40,7 @@ Leases::~Leases() {
 Hold Leases::hold_snapshot(blocks::SnapshotLease snapshot) {
   std::set<GroupId> groups;
   for (const auto& [group, index] : snapshot.index) groups.insert(groups.end(), group);
+  snapshot.number = last_key_ + 1;
   return hold({std::move(snapshot), std::move(groups)});
 }
 

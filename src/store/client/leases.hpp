@@ -33,7 +33,6 @@ class Leases {
   // As in Client.
   void set_class(ProgramClass program_class) { class_ = program_class; }
   void mark_as_backup() { is_backup_ = true; }
-  bool is_backup() const { return is_backup_; }
   void free_space(ProgramClass program_class, std::uint32_t readers, Done<bool> done);
 
  private:

@@ -1,8 +1,9 @@
 #include "store/client/snapshots.hpp"
 
 #include <algorithm>
+#include <limits>
 
-#include "store/blocks/readers.hpp"
+#include "base/thresholds.hpp"
 #include "store/client/claims.hpp"
 
 namespace tarn::store {
@@ -10,8 +11,20 @@ namespace {
 
 constexpr int kRoundsBeforeLocking = 4;
 constexpr int kRoundsOnOneLease = 100;
-// A node takes a few milliseconds to observe so many arrays.
-constexpr std::size_t kArraysInPart = 2048;
+
+// What the parts of one round have seen of a group.
+struct Sighting {
+  blocks::Observation latest;
+  LogIndex first_applied = std::numeric_limits<LogIndex>::max();
+
+  void add(const blocks::Observation& part) {
+    latest = {std::max(latest.changed, part.changed),
+              std::max(latest.changed_by_others, part.changed_by_others), part.applied};
+    first_applied = std::min(first_applied, part.applied);
+  }
+  // A part says nothing of entries after those that it saw applied, which may change its arrays.
+  bool is_seen_by_every_part() const { return latest.changed <= first_applied; }
+};
 
 }  // namespace
 
@@ -19,9 +32,8 @@ struct Snapshots::Attempt {
   Scope scope;
   std::optional<CallId> callers_locks;
   Done<Snapshot> done;
-  // A round observes these in turn. Its observation of a group is the latest of theirs.
-  std::vector<std::vector<blocks::Observe>> parts;
-  std::map<GroupId, blocks::Observation> seen;
+  std::vector<std::vector<blocks::Observe>> parts;  // A round observes these in turn.
+  std::map<GroupId, Sighting> seen;
   // What was known to be committed when the present round began: entries, and own transactions.
   Indices applied;
   std::vector<CallId> own;
@@ -42,7 +54,8 @@ void Snapshots::take(const Scope& scope, const blocks::HandleLengths& lengths,
   const auto attempt = std::make_shared<Attempt>(Attempt{scope, locks, std::move(done)});
   auto first = scope.begin();
   do {
-    const auto last = std::ranges::next(first, kArraysInPart, scope.end());
+    const auto last =
+        std::ranges::next(first, threshold(Threshold::kArraysInSnapshotPart), scope.end());
     std::vector<blocks::Observe>& part = attempt->parts.emplace_back();
     for (auto& [group, arrays] : by_group({first, last})) {
       blocks::Observe& request = part.emplace_back(blocks::Observe{group, std::move(arrays)});
@@ -75,11 +88,7 @@ void Snapshots::observe_part(const std::shared_ptr<Attempt>& attempt, std::size_
       attempt->before.reset();
       return attempt->done(seen.status());
     }
-    for (std::size_t k = 0; k < part.size(); ++k) {
-      blocks::Observation& all = attempt->seen[part[k].group];
-      all = {std::max(all.changed, (*seen)[k].changed),
-             std::max(all.changed_by_others, (*seen)[k].changed_by_others), (*seen)[k].applied};
-    }
+    for (std::size_t k = 0; k < part.size(); ++k) attempt->seen[part[k].group].add((*seen)[k]);
     number + 1 < attempt->parts.size() ? observe_part(attempt, number + 1) : judge(attempt);
   };
   // A poll may see changes outside the scope, which its locks would not stop.
@@ -92,13 +101,15 @@ void Snapshots::observe_part(const std::shared_ptr<Attempt>& attempt, std::size_
 void Snapshots::judge(const std::shared_ptr<Attempt>& attempt) {
   Indices indices;
   bool still = true;
-  for (const auto& [group, seen] : attempt->seen) {
+  for (const auto& [group, sighting] : attempt->seen) {
+    const blocks::Observation& seen = sighting.latest;
     indices.emplace_hint(indices.end(), group, seen.changed);
     applied_[group] = seen.applied;
     // What it knew beyond the group's last entry is of a history that the group has lost.
     const LogIndex known = attempt->applied[group] <= seen.applied ? attempt->applied[group] : 0;
-    still = still && seen.changed_by_others <= known;
+    still = still && seen.changed_by_others <= known && sighting.is_seen_by_every_part();
   }
+  // Every part of this round began after these entries had been applied.
   if (attempt->before && attempt->before->index == indices) {
     return finish(*attempt, std::move(*attempt->before));
   }
@@ -133,11 +144,7 @@ void Snapshots::observe_again(const std::shared_ptr<Attempt>& attempt) {
 
 Snapshot Snapshots::held(const Scope& scope, Indices indices) {
   blocks::SnapshotLease lease{.index = indices};
-  if (leases_.is_backup() && scope.size() > kArraysInPart) {
-    lease.arrays = {blocks::kEveryArray};
-  } else {
-    for (const auto& [array, groups] : scope) lease.arrays.push_back(array);
-  }
+  for (const auto& [array, groups] : scope) lease.arrays.add(number(array));
   return {std::move(indices), leases_.hold_snapshot(std::move(lease))};
 }
 

@@ -11,25 +11,46 @@ constexpr Duration kListLasts = 8 * blocks::kRenewInterval;
 constexpr std::size_t kMostListedBytes = std::size_t{16} << 20;
 constexpr std::size_t kBytesBesideList = 256;
 
+// A node checks a user's right to each array that they lease.
+constexpr std::size_t kMostLeasedArrays = std::size_t{1} << 16;
+constexpr std::size_t kMostLeasedInAll = std::size_t{1} << 24;
+
+// Adds the arrays of the oldest snapshots to `needs`, as far as those limits allow, and erases the
+// other snapshots. Gives whether there were none.
+bool add_what_fits(std::vector<blocks::SnapshotLease>& snapshots, catalog::Needs& needs) {
+  RangeSet known;
+  for (const auto& [array, right] : needs.arrays) known.add(number(array));
+  for (std::size_t kept = 0; kept < snapshots.size(); ++kept) {
+    RangeSet& arrays = snapshots[kept].arrays;
+    arrays = arrays.without({});  // A sender's runs may overlap.
+    const RangeSet added = arrays.without(known);
+    std::size_t count = needs.arrays.size();
+    for (const auto& [begin, end] : added.runs()) count += std::min(end - begin, kMostLeasedInAll);
+    if (count > kMostLeasedArrays || kept * count > kMostLeasedInAll) {
+      snapshots.resize(kept);
+      return false;
+    }
+    known.add(added);
+    for (const auto& [begin, end] : added.runs())
+      for (std::uint64_t array = begin; array < end; ++array)
+        needs.arrays[ArrayId{array}] = Right::read;
+  }
+  return true;
+}
+
 struct Renewal {
   blocks::Renew request;
   std::map<CallId, std::vector<ArrayId>> locks;  // Brief ones end by themselves.
-  Buffer passed;                                 // What the handler was last given.
-
-  catalog::Needs needs() const {
-    catalog::Needs needs;
-    for (const blocks::SnapshotLease& snapshot : request.snapshots)
-      for (const ArrayId array : snapshot.arrays) needs.arrays[array] = Right::read;
-    for (const auto& [lock, arrays] : locks)
-      for (const ArrayId array : arrays) needs.arrays[array] = Right::write;
-    return needs;
-  }
+  catalog::Needs needs;
+  Buffer passed;  // What the handler was last given.
 
   Buffer allowed(const catalog::Rights& rights, const std::string& user) const {
     blocks::Renew rest = request;
+    RangeSet refused;
+    for (const auto& [array, right] : needs.arrays)
+      if (rights.was_refused(user, array, Right::read)) refused.add(number(array));
     for (blocks::SnapshotLease& snapshot : rest.snapshots)
-      std::erase_if(snapshot.arrays,
-                    [&](ArrayId array) { return rights.was_refused(user, array, Right::read); });
+      snapshot.arrays = snapshot.arrays.without(refused);
     for (const auto& [lock, arrays] : locks) {
       if (std::ranges::any_of(
               arrays, [&](ArrayId array) { return rights.was_refused(user, array, Right::write); }))
@@ -79,11 +100,22 @@ void renew_what_is_allowed(catalog::Rights& rights, const LockedBy& locked_by,
   for (const CallId& call : renewal->request.calls) {
     if (call.group != blocks::kBriefLock) renewal->locks[call] = locked_by(call);
   }
-  catalog::Needs needs = renewal->needs();
+  catalog::Needs& needs = renewal->needs;
+  for (const auto& [lock, arrays] : renewal->locks)
+    for (const ArrayId array : arrays) needs.arrays[array] = Right::write;
   if (Status size = catalog::Rights::check_size(needs); !size.ok()) return respond(size);
+  if (!add_what_fits(renewal->request.snapshots, needs)) {
+    respond = [respond = std::move(respond)](const Result<Payload>& reply) {
+      respond(reply.ok() ? fault(Code::kSnapshotLost,
+                                 "a step may lose its snapshot, as its program has too many "
+                                 "arrays open. Snapshots are kept of up to {}",
+                                 kMostLeasedArrays)
+                         : reply.status());
+    };
+  }
   renewal->passed = renewal->allowed(rights, caller.user);
   handler(caller, renewal->passed, std::move(respond));
-  rights.check(caller.user, std::move(needs), [&rights, handler, caller, renewal](const Status&) {
+  rights.check(caller.user, needs, [&rights, handler, caller, renewal](const Status&) {
     const Buffer allowed = renewal->allowed(rights, caller.user);
     if (allowed != renewal->passed) handler(caller, allowed, [](const Result<Payload>&) {});
   });

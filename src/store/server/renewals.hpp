@@ -35,7 +35,8 @@ using LockedBy = std::function<std::vector<ArrayId>(const CallId& lock)>;
 
 // Passes a blocks::Renew on to `handler`, without the snapshots of arrays that the user may not
 // read and the locks on those that they may not write. The rest must not lapse, so it is passed on
-// at once, and again if the catalog then says otherwise.
+// at once, and again if the catalog then says otherwise. Snapshots of more arrays than can be
+// checked are refused, with kSnapshotLost.
 void renew_what_is_allowed(catalog::Rights& rights, const LockedBy& locked_by,
                            const net::Handler& handler, const net::Caller& caller, Buffer bytes,
                            net::Responder respond);
