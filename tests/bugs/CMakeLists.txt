@@ -4,6 +4,7 @@ if(TARN_SANITIZE OR NOT TARN_PYTHON)
 endif()
 
 file(GLOB cases RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} CONFIGURE_DEPENDS */[a-z]*.py)
+list(FILTER cases EXCLUDE REGEX ^newest/)  # They are for `./run test-newest`.
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${cases})
 foreach(case ${cases})
   string(REGEX REPLACE "(.*)/(.*)\\.py" "\\1.\\2" name ${case})

@@ -23,9 +23,8 @@ import tarn
 import xarray as xr
 from conftest import run
 from conftest import new_name
-from tarn._graphs import packing, scheduling
+from tarn._graphs import scheduling
 from tarn._graphs.interpreter import packages
-from tarn._graphs.own_code import OwnCode
 
 MODEL = """
 import abc, dataclasses, enum, functools, logging, threading, typing
@@ -212,17 +211,15 @@ def test_a_store_within_a_save_reaches_its_target() -> None:
     assert target.tolist() == [1] * 4
 
 
-def test_an_import_of_the_programs_module_is_refused_even_if_it_is_caught(model: Any) -> None:
+def test_an_import_gives_the_programs_module(model: Any) -> None:
     Path(model.__file__).parents[1].joinpath("unloaded.py").write_text("def answer(): return 1")
-    for name in model.__name__, "unloaded":
-        with pytest.raises(RuntimeError, match=r"imports (lab|unloaded).*Move the import"):
-            answer_of(name)
+    model.constants.FACTOR = 4
+    assert [answer_of(name) for name in (model.__name__, "unloaded")] == [4, 1]
     assert answer_of("no_such_module") == "a default"
 
 
-def test_a_refused_pickle_names_what_works(model: Any) -> None:
-    with pytest.raises(RuntimeError, match="`pickle` imports it too.*cloudpickle.*deepcopy"):
-        on_cluster(lambda: pickle.dumps(model.Tuning()))
+def test_a_task_can_copy_the_programs_objects(model: Any) -> None:
+    assert on_cluster(lambda: pickle.loads(pickle.dumps(model.Tuning())).gain) == 1
     assert on_cluster(lambda: cloudpickle.loads(cloudpickle.dumps(model.Tuning())).gain) == 1
     assert on_cluster(lambda: copy.deepcopy(model.Tuning()).gain) == 1
 
@@ -285,12 +282,3 @@ def test_a_compiled_module_is_the_programs_or_is_refused(model: Any, change: str
     with pytest.raises(RuntimeError, match="start your program again"):
         on_cluster(physics.factor)
     assert on_cluster(lambda: 1) == 1
-
-
-def test_modules_travel_until_the_last_thread_is_done(model: Any) -> None:
-    first, second = (packing.own_modules_by_value(OwnCode()) for _ in range(2))
-    first.__enter__()
-    with second:
-        first.__exit__(None, None, None)
-        assert model.__name__ in cloudpickle.list_registry_pickle_by_value()
-    assert model.__name__ not in cloudpickle.list_registry_pickle_by_value()

@@ -12,7 +12,7 @@ import numpy as np
 from tarn._array import Array
 from tarn._graphs.boxes import Placement, Shape, Write, cells_of
 from tarn._graphs.interpreter import channel
-from tarn._graphs.packing import StoresInProgram
+from tarn._graphs.bundling import StoresInProgram
 from tarn._graphs.running import run
 from tarn._graphs.scheduling import reads_cluster, scheduler
 from tarn._graphs.tasks import Graph, Task, listed

@@ -15,10 +15,8 @@ import threading
 from collections.abc import Iterable
 from typing import Any
 
-import cloudpickle
 import numpy as np
 
-Sent = tuple[int, bytes]  # A number and a pickle.
 # Where a generator first was: in a task's result, at a position among the generators there, or in
 # the PROGRAM, with a number.
 Place = tuple[int, int]
@@ -72,11 +70,14 @@ def _set_state(generator: Any, state: bytes) -> None:
         _core_of(generator).__setstate__(pickle.loads(state))
 
 
-def _moved(generator: Any, start: bytes, end: bytes) -> bool:
-    """Gives it the state `end`, unless something has drawn from it since `start`."""
+def _moved(moves: list[tuple[Any, bytes, bytes]]) -> bool:
+    """Gives each generator its second state, unless something has drawn from one since its first.
+    One may lie within another.
+    """
     with _lock:
-        if is_unused := state_of(generator) == start:
-            _set_state(generator, end)
+        if is_unused := all(state_of(generator) == start for generator, start, _ in moves):
+            for generator, _, end in moves:
+                _set_state(generator, end)
         return is_unused
 
 
@@ -92,16 +93,13 @@ class Originals:
     """In the program, for one run of a graph."""
 
     def __init__(self) -> None:
-        self.sent: dict[int, tuple[Any, bytes, Sent]] = {}  # With its state, by id.
+        self.sent: dict[int, tuple[Any, bytes, int]] = {}  # With its state and number, by id.
 
-    def send(self, value: object) -> Sent | None:
+    def number_of(self, value: object) -> int | None:
         """None for anything but a generator."""
         if not is_own(value):
             return None
-        if id(value) not in self.sent:
-            sent = len(self.sent), cloudpickle.dumps(value)
-            self.sent[id(value)] = value, state_of(value), sent
-        return self.sent[id(value)][2]
+        return self.sent.setdefault(id(value), (value, state_of(value), len(self.sent)))[2]
 
     def accept(self, reports: Iterable[Report], undo: contextlib.ExitStack) -> None:
         """Raises if any numbers were drawn twice. `undo` takes the draws back."""
@@ -110,37 +108,28 @@ class Originals:
             for place, start, end in report:
                 draws[place].append((start, end))
         sent = list(self.sent.values())
-        with contextlib.ExitStack() as moves:
-            for (task, number), steps in draws.items():
-                end = _end_of(steps)
-                if task == PROGRAM:
-                    generator, start, _ = sent[number]
-                    if not _moved(generator, start, end):
-                        raise RuntimeError(SHARED)
-                    moves.callback(_moved, generator, state_of(generator), start)
-            undo.push(moves.pop_all())
+        ends = {place: _end_of(steps) for place, steps in draws.items()}
+        moves = [
+            (*sent[number][:2], end) for (task, number), end in ends.items() if task == PROGRAM
+        ]
+        if not _moved(moves):
+            raise RuntimeError(SHARED)
+        undo.callback(_moved, [(one, state_of(one), start) for one, start, _ in moves])
 
 
 class Copies:
     """In an interpreter. Only its forks draw from the program's, each for one bundle."""
 
     def __init__(self) -> None:
-        self._known: dict[int, Any] = {}  # The program's, by number.
         self._watched: dict[int, tuple[Place, Any, bytes]] = {}  # With their first states, by id.
         self._received: list[Any] = []
 
     is_own = staticmethod(is_own)
 
-    def copy_of(self, sent: Sent) -> Any:
-        number, text = sent
-        if number not in self._known:
-            self._known[number] = pickle.loads(text)
-        return self._known[number]
-
-    def begin(self, numbers: Iterable[int]) -> None:
-        """For a bundle whose code refers to these of the program's."""
+    def begin(self, given: Iterable[tuple[int, Any]]) -> None:
+        """For a bundle that can reach these of the program's, which have these numbers."""
         self._watched, self._received = {}, []
-        self.receive([((PROGRAM, number), self._known[number]) for number in numbers])
+        self.receive([((PROGRAM, number), one) for number, one in given])
 
     def place_of(self, generator: Any, task: int, position: int) -> Place:
         """Of one in a result that the bundle keeps."""
@@ -155,7 +144,7 @@ class Copies:
     def forget_made(self) -> list[Any]:
         """Gives those that the bundle did not make."""
         self._watched = {}
-        return [*self._received, *self._known.values()]
+        return self._received
 
     def report(self) -> Report:
         states = ((place, start, state_of(one)) for place, one, start in self._watched.values())

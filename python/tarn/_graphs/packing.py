@@ -1,33 +1,22 @@
-"""Pickles bundles of tasks, and describes the Python that they need."""
+"""Describes the Python that a graph's tasks need, and the program's state that they get."""
 
-import contextlib
+import base64
 import functools
 import inspect
-import io
 import os
 import pickle
 import sys
 import tempfile
 import uuid
 import warnings
-from collections.abc import Callable
+import zlib
 from importlib import import_module
 from typing import Any
 
-import cloudpickle
-import dask.array.core
-import numpy as np
-
-from tarn import _fitting, _native
-from tarn._array import Array
 from tarn._graphs import generators, interpreter, settings
-from tarn._graphs.boxes import Read, Write
-from tarn._graphs.interpreter import bundles, channel, confinement, packages, pickling
-from tarn._graphs.own_code import OwnCode, installed_paths, pickled_by_value, search_paths
-from tarn._lazy import LazyArray, times
+from tarn._graphs.interpreter import confinement, copying, packages
+from tarn._graphs.own_code import OwnCode, installed_paths, search_paths
 
-LEAST_PART_BYTES = 4096
-STORING = {id(one) for name, one in vars(dask.array.core).items() if name.endswith("store_chunk")}
 SETTINGS = {
     "PYTHONHASHSEED": 0,
     "PYTHONFAULTHANDLER": 1,
@@ -42,14 +31,10 @@ SETTINGS = {
     "MALLOC_MMAP_THRESHOLD_": 256 << 20,
     "MALLOC_TRIM_THRESHOLD_": 256 << 20,
 }
-# How the variables begin that NumPy and its BLAS read once, before a graph's settings can apply.
-READ_AT_IMPORT = "NPY_", "NUMPY_", "OPENBLAS_", "MKL_", "BLIS_", "NUMBA_CPU_"
+# How the variables begin that NumPy, its BLAS and the loader read once, before a graph's settings can apply.
+READ_AT_IMPORT = "NPY_", "NUMPY_", "OPENBLAS_", "MKL_", "BLIS_", "NUMBA_CPU_", "LD_LIBRARY_PATH"
 # Every node can run one of these if NumPy uses such instructions, by their old or new name.
 NUMBAS_TARGETS = {"skylake-avx512": {"AVX512_SKX", "X86_V4"}, "haswell": {"AVX2", "X86_V3"}}
-
-
-# Gives the number of an array in the job, and the boxes of it that hold these values.
-Locate = Callable[[Read | Write], tuple[int, list[channel.Box]]]
 
 
 def _defaults_for_all_nodes() -> dict[str, str]:
@@ -74,8 +59,9 @@ def _environment_for_numpy() -> dict[str, str]:
 def _program() -> str:
     names = "", *(f".{name}" for name in interpreter.FILES)
     files = [(one, inspect.getsource(import_module(interpreter.NAME + one))) for one in names]
-    return f"""import sys
-for name, source in {files}:
+    packed = base64.b64encode(zlib.compress(pickle.dumps(files)))  # A command must be short.
+    return f"""import binascii, pickle, sys, zlib
+for name, source in pickle.loads(zlib.decompress(binascii.a2b_base64({packed!r}))):
     module = sys.modules[name] = type(sys)(name := "{interpreter.NAME_ON_NODES}" + name)
     module.__package__ = "{interpreter.NAME_ON_NODES}"
     exec(source, vars(module))
@@ -92,10 +78,6 @@ def command() -> bytes:
     return b"".join(os.fsencode(word) + b"\0" for word in (*settings, "", program, *arguments))
 
 
-def own_modules_by_value(own: OwnCode) -> contextlib.AbstractContextManager[None]:
-    return pickled_by_value([times, _fitting, *own.sources])
-
-
 def _names_of(category: Any) -> set[tuple[str, str]]:
     kinds = category if isinstance(category, tuple) else [category]
     return {(kind.__module__, kind.__name__) for kind in kinds}
@@ -108,7 +90,7 @@ def _own_variables() -> list[str]:
 @functools.cache
 def _start() -> tuple[list[str], dict[str, str]]:
     """The paths and variables with which a root imports its libraries, whichever graph starts it."""
-    loaded = [sys.modules.get(name) for name in pickling.STATELESS - {"tarn"}]
+    loaded = [sys.modules.get(name) for name in copying.STATELESS - {"tarn"}]
     homes = {os.path.dirname(path) for one in loaded for path in getattr(one, "__path__", ())}
     known = {*homes, *installed_paths()}
     skipped = {*_own_variables(), *_environment_for_numpy()}
@@ -131,97 +113,7 @@ def common(seed: int, own: OwnCode) -> bytes:
     expected = packages.packages(installed)
     state = settings.Settings(_own_variables()), generators.Copies(), own.description()
     folders = os.path.expanduser("~"), _temporary_folders()
-    with pickled_by_value([settings, generators]):
-        rest = cloudpickle.dumps((state, filters, packages.kernels(), folders))
+    (copier := copying.Copier(is_in_band=True)).dump((state, filters, packages.kernels(), folders))
+    rest = copier.text.getvalue()
     description = pickle.dumps((search_paths(), installed, expected, os.getcwd(), seed, rest))
     return pickle.dumps((uuid.uuid4().bytes, *_start(), description))
-
-
-class _References:
-    """Pickles what must not simply be copied, and notes the numbers of the generators in that."""
-
-    def __init__(self, parts: "Parts") -> None:
-        self._originals, self._own = parts.originals, parts.own
-        self.generators: set[int] = set()
-
-    def __call__(self, value: object) -> tuple[Any, ...] | None:
-        _refuse_handle(value)
-        if sent := self._originals.send(value):
-            self.generators.add(sent[0])
-            return bundles.generator, (sent,)
-        return pickling.reference_to(value) or self._own.reduction_of(value)
-
-
-class Parts:
-    """Large arrays, and the user's functions, are pickled once however many bundles use them."""
-
-    def __init__(self, originals: generators.Originals, own: OwnCode) -> None:
-        self.originals, self.own = originals, own
-        self.packed: list[bytes] = []
-        self.generators: list[set[int]] = []
-        self._known: dict[int, tuple[int, object]] = {}  # Each is kept, so its id stays its own.
-
-    def number_of(self, value: object) -> int:
-        if id(value) not in self._known:
-            self._known[id(value)] = len(self.packed), value
-            references = _References(self)
-            self.packed.append(bytes(pickling.pack(value, bytearray, references, self.own.globals)))
-            self.generators.append(references.generators)
-        return self._known[id(value)][0]
-
-
-def _refuse_handle(value: object) -> None:
-    if isinstance(value, Array | LazyArray):
-        raise TypeError(
-            "a task on the cluster can't use an array by itself. Give it the array's chunks, from "
-            "tarn.open_dataset(name, chunks=...) or .chunk(), or values from tarn.load()"
-        )
-
-
-def _is_code(value: object) -> bool:
-    return inspect.ismodule(value) or (callable(value) and not isinstance(value, type))
-
-
-class StoresInProgram(Exception):
-    """The graph is one of `dask.array.store`, whose targets would only be copied."""
-
-
-class BundlePickler(cloudpickle.CloudPickler):  # type: ignore[misc]
-    def __init__(self, parts: Parts, locate: Locate) -> None:
-        super().__init__(file := io.BytesIO(), 5)
-        self._file, self._all_parts, self._locate = file, parts, locate
-        self._is_stateful = False
-        self._references = _References(parts)
-        self._functions: list[int] = []
-        self.parts: list[int] = []
-        self.boxes: "list[_native.GraphBox]" = []
-
-    def code_of(self, number: int, tasks: object) -> bytes:
-        numbers = self._references.generators  # It fills while the tasks are pickled.
-        self.dump((number, tasks, numbers))
-        head = bytes([self._is_stateful or bool(numbers)]) + pickle.dumps(self._functions)
-        return head + self._file.getvalue()
-
-    def reducer_override(self, value: Any) -> Any:
-        if type(value) in (Read, Write):
-            array, boxes = self._locate(value)
-            self.boxes += [(array, *box) for box in boxes]
-            verb, values = (
-                (channel.read, value.source)
-                if isinstance(value, Read)
-                else (channel.write, value.target)
-            )
-            return functools.partial, (verb, array, values.dtype, value.extents, boxes)
-        if id(value) in STORING:
-            raise StoresInProgram
-        reference = self._references(value)
-        is_stateful = pickling.may_keep_state(value)
-        is_large = type(value) is np.ndarray and value.nbytes >= LEAST_PART_BYTES
-        if is_large or (is_stateful and _is_code(value)):
-            self.parts.append(number := self._all_parts.number_of(value))
-            self._functions += [] if is_large else [number]
-            self._is_stateful |= is_stateful or self._all_parts.packed[number][0] != 0
-            self._references.generators |= self._all_parts.generators[number]
-            return bundles.part, (number,)
-        self._is_stateful |= is_stateful
-        return reference or super().reducer_override(value)

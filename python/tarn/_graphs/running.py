@@ -14,12 +14,14 @@ from typing import Any
 
 from tarn import _native
 from tarn._errors import Error, users_line
-from tarn._graphs import packing
+from tarn._graphs import bundling, packing
 from tarn._graphs.boxes import Placement, Read, Shape, Write, box_around, slices_of
 from tarn._graphs.generators import Originals, Report
 from tarn._graphs.interpreter import channel, pickling
+from tarn._graphs.interpreter.world import Lacking
 from tarn._graphs.interpreter.bundles import NeedsReports, call_with_inputs
 from tarn._graphs.own_code import OwnCode
+from tarn._graphs.sending import Needed, Sending
 from tarn._graphs.tasks import Task, structure
 from tarn._lazy import LazyArray
 from tarn._lent_copies import check_lent_copies
@@ -82,7 +84,7 @@ def _as_refusal(error: Error) -> Exception:
     return error
 
 
-def _as_raised(error: Error) -> BaseException:
+def _as_raised(error: Error, objects: Sequence[Any]) -> BaseException:
     """The task's own exception. Its frames' lines are looked up here, where a notebook's are."""
     if not (found := re.search(r"<python (\S+)>", str(error))):
         return _as_refusal(error)
@@ -91,7 +93,7 @@ def _as_raised(error: Error) -> BaseException:
         return NeedsReports()
     raised: BaseException = RuntimeError(summary)
     with contextlib.suppress(Exception):
-        if isinstance(own := pickling.unpack(memoryview(bytearray(whole))), Exception):
+        if isinstance(own := pickling.unpack(memoryview(bytearray(whole)), objects), Exception):
             raised = own
     if key:
         shown = [one for one in frames if "/dask/" not in one[0]]
@@ -114,10 +116,17 @@ def run(tasks: Sequence[Task], wanted: Sequence[int]) -> list[Any]:
     spare = _spare_seeds.setdefault(computation, []) if computation else []
     undo.callback(spare.append, seed := spare.pop() if spare else random.getrandbits(64))
     has_reports = False
+    needed: Needed = []
     while True:
         originals, own_code = Originals(), OwnCode()
+        sending = Sending(own_code, originals, needed)
         try:
-            values, reports = _run_once(tasks, wanted, seed, originals, own_code, has_reports)
+            values, reports = _run_once(tasks, wanted, seed, sending, has_reports)
+        except Lacking as lacking:
+            if (missed := (lacking.args[0], lacking.args[1])) in needed:
+                raise TypeError(f"`{missed[1]}` is needed in order to unpickle it") from None
+            needed.append(missed)
+            continue
         except NeedsReports:
             has_reports = True
             continue
@@ -134,28 +143,28 @@ def _run_once(
     tasks: Sequence[Task],
     wanted: Sequence[int],
     seed: int,
-    originals: Originals,
-    own_code: OwnCode,
+    sending: Sending,
     has_reports: bool,
 ) -> tuple[list[Any], list[Report]]:
     bundles = _native.cut_into_bundles(structure(tasks, wanted), wanted)
     job = _native.GraphJob(
         f"the computation{users_line()}",
         packing.command(),
-        packing.common(seed, own_code),
+        packing.common(seed, sending.own),
     )
-    parts, distinct, work = packing.Parts(originals, own_code), list(dict.fromkeys(wanted)), []
+    distinct = list(dict.fromkeys(wanted))
+
+    def listing(bundle: Any) -> list[Any]:
+        kept = set(bundle.kept)
+        return [
+            (k, k in kept, tasks[k].key, tasks[k].inputs, _runner_of(tasks[k]))
+            for k in bundle.tasks
+        ]
+
     with _Arrays([task.function for task in tasks if task.is_read]) as arrays:
-        with packing.own_modules_by_value(own_code):
-            for number, bundle in enumerate(bundles):
-                kept, pickler = set(bundle.kept), packing.BundlePickler(parts, arrays.locate)
-                own = [
-                    (k, k in kept, tasks[k].key, tasks[k].inputs, _runner_of(tasks[k]))
-                    for k in bundle.tasks
-                ]
-                work.append((pickler.code_of(number, own), pickler.parts, pickler.boxes))
+        work, parts = bundling.pickled(list(map(listing, bundles)), sending, arrays.locate)
         is_lone_fork = len(work) == 1 and work[0][0][0]  # It need never run again for a report.
-        has_reports = bool(has_reports or originals.sent or is_lone_fork)
+        has_reports = bool(has_reports or sending.originals.sent or is_lone_fork)
         reports = [len(tasks) + k for k in range(len(bundles)) if has_reports]
         for k, (bundle, (code, used, boxes)) in enumerate(zip(bundles, work)):
             report = reports[k : k + 1]
@@ -163,8 +172,9 @@ def _run_once(
         del work
         distinct += reports
         try:
-            packed = job.run(arrays.all, parts.packed, distinct, list(arrays.written))
+            packed = job.run(arrays.all, parts, distinct, list(arrays.written))
         except Error as error:
-            raise _as_raised(error) from None
-    values = {k: pickling.unpack(memoryview(one))[0] for k, one in zip(distinct, packed)}
+            raise _as_raised(error, sending.objects) from None
+    objects = sending.objects
+    values = {k: pickling.unpack(memoryview(one), objects)[0] for k, one in zip(distinct, packed)}
     return [values[k] for k in wanted], [values[k] for k in reports]

@@ -12,7 +12,7 @@ from dask.delayed import Delayed
 from dask.highlevelgraph import MaterializedLayer
 
 from tarn._graphs.boxes import PREFIX
-from tarn._graphs.packing import StoresInProgram
+from tarn._graphs.bundling import StoresInProgram
 from tarn._graphs.running import run
 from tarn._graphs.tasks import Graph, Task, listed, name_of
 from tarn._local_schedulers import wrap_local_schedulers

@@ -10,6 +10,7 @@ import pickle
 import sys
 import time
 import warnings
+import zlib
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
@@ -45,7 +46,8 @@ class Settings:
         self._environment = {key: one for key, one in os.environ.items() if key not in self._own}
         self._errors, self._decimal = np.geterr(), decimal.getcontext()
         self._handler = _packed([("call", np.geterrcall())])["call"]
-        self._depth = sys.getrecursionlimit()
+        self._depth, self._arguments = sys.getrecursionlimit(), list(sys.argv)
+        self._modules: Any = zlib.compress(" ".join(list(sys.modules)).encode(), 1)
         self._options = {"numpy": _packed(np.get_printoptions().items())}
         if "pandas" in sys.modules:
             self._options["pandas"] = _packed(_options_of_pandas())
@@ -67,11 +69,22 @@ class Settings:
             np.seterrcall(pickle.loads(self._handler))
         decimal.setcontext(self._decimal)
         sys.setrecursionlimit(self._depth)
+        sys.argv = self._arguments
+        self._modules = set(zlib.decompress(self._modules).decode().split())
         for name in self._options.keys() & sys.modules.keys():
-            self.apply_to(name)
+            self._apply_to(name)
 
-    def apply_to(self, module: str) -> None:
-        """Once it has been imported."""
+    @contextlib.contextmanager
+    def importing(self, module: str) -> Iterator[None]:
+        """The program's filters of warnings already show what its own imports did to them."""
+        filters: Any = warnings.filters
+        before = list(filters)
+        yield
+        if module in self._modules and filters != before:
+            filters[:] = before
+        self._apply_to(module)
+
+    def _apply_to(self, module: str) -> None:
         if module not in self._options:
             return
         options: Mapping[str, Any]

@@ -1,28 +1,26 @@
 """Runs a bundle in this process.
 
-Its code has a byte that is 0 if it is plain, the pickled numbers of its functions, its pickled
-tasks, and the number of any report to keep. A plain bundle names only STATELESS libraries.
+Its code has a byte that is 0 if it is plain, its pickled tasks, and the number of any report to
+keep. A plain bundle names only STATELESS libraries.
 """
 
 import builtins
 import collections
 import contextlib
 import copyreg
-import inspect
-import io
 import pickle
 import sys
 import warnings
 from collections.abc import Callable
 from typing import Any
 
-from . import constants
+from . import world
 from .chance import chance
 from .channel import worker
 from .first_code import first_code
 from .leftovers import leftovers
 from .packages import kernels, packages
-from .pickling import Unpickler, reference_to, unpack
+from .pickling import load, unpack
 
 MOST_CACHED_BYTES = 64 << 20
 
@@ -55,22 +53,23 @@ def _unpickling(is_stateful: object) -> contextlib.AbstractContextManager[None]:
 
 
 def part(number: int) -> Any:
-    """Something that many bundles use. Each gets its own copy of an array."""
-    if number in graph.functions:
-        return graph.functions[number]
+    """A large array that many bundles may use. Each gets its own copy."""
     memory = graph.arrays.get(number) or worker.take(-1 - number).tobytes()
-    with _unpickling(memory[0]):
-        value = unpack(memoryview(bytearray(memory)))
-    graph.unused[number], constants.unused = constants.unused, []
-    if callable(value) or inspect.ismodule(value):
-        graph.functions[number] = value
-    elif sum(map(len, graph.arrays.values())) + len(memory) < MOST_CACHED_BYTES:
+    if sum(map(len, graph.arrays.values())) + len(memory) < MOST_CACHED_BYTES:
         graph.arrays[number] = memory
-    return value
+    return unpack(memoryview(bytearray(memory)))
 
 
-def generator(sent: Any) -> Any:
-    return graph.generators.copy_of(sent)
+def load_world() -> bool:
+    """Gives whether it was not there yet."""
+    if world.here.has_arrived:
+        return False
+    memory = memoryview(bytearray(worker.take(-1 - world.PART)))
+    chance.seed("world")
+    with _unpickling(True):
+        world.here.arrive(unpack(memory))
+    world.here.check()
+    return True
 
 
 class Category(type):
@@ -93,22 +92,23 @@ class Graph:
     """What a graph's bundles have in common. A process serves one graph at most."""
 
     def __init__(self) -> None:
-        self.functions, self.arrays = dict[int, Any](), dict[int, bytes]()
-        self.unused: dict[int, list[constants.Sent]] = {}  # By part.
+        self.arrays: dict[int, bytes] = {}
         self.settings: Any = None  # As in settings.py,
         self.generators: Any = None  # generators.py,
         self.modules: Any = None  # and modules.py.
 
     def begin(self, description: bytes, enter: Callable[..., None]) -> None:
         """`enter` is for the program's folders."""
-        sys.path[:], installed, expected, folder, self.seed, rest = pickle.loads(description)
+        sys.path[:], installed, expected, folder, chance.graphs_seed, rest = pickle.loads(
+            description
+        )
         if (found := packages(installed)) != expected:
             raise ImportError(
                 f"a node's Python differs from yours. It lacks {sorted(expected - found)}, and has "
                 f"{sorted(found - expected)}. Use an environment that is on a shared file system, "
                 f"and that the nodes may read (`tarn node --allow-read`)"
             )
-        state, filters, wanted, folders = Unpickler(io.BytesIO(rest)).load()
+        state, filters, wanted, folders = load(rest)
         enter(folder, *folders, installed)
         self.settings, self.generators, modules = state
         if (own := kernels()) != wanted:
@@ -130,20 +130,23 @@ class Graph:
 graph = Graph()
 
 
+class _Keeper(world.ResultCopier):
+    def __init__(self, task: int) -> None:
+        super().__init__()
+        self._task, self.found = task, list[Any]()  # It fills while the value is pickled.
+
+    def reduction_of(self, value: Any) -> Any:
+        if graph.generators.is_own(value):
+            place = graph.generators.place_of(value, self._task, len(self.found))
+            self.found.append((place, value))
+        return super().reduction_of(value)
+
+
 def keep(task: int, value: object) -> None:
     """Keeps it with a list of the generators of random numbers in it."""
-    found: list[Any] = []  # It fills while the value is pickled.
-
-    def refer(one: object) -> Any:
-        if graph.generators.is_own(one):
-            found.append((graph.generators.place_of(one, task, len(found)), one))
-        return reference_to(one)
-
-    worker.keep(task, (value, found), refer)
-
-
-def functions_of(code: bytes) -> list[int]:
-    return pickle.loads(memoryview(code)[1:])
+    keeper = _Keeper(task)
+    worker.keep(task, (value, keeper.found), keeper)
+    keeper.found.clear()
 
 
 def run(code: bytes, running: list[Any], is_alone: bool) -> None:
@@ -151,17 +154,21 @@ def run(code: bytes, running: list[Any], is_alone: bool) -> None:
     try:
         _run(code, running, is_alone)
     finally:
+        if is_alone:
+            first_code.check()
+        world.here.check()
+        if graph.modules.lacks_world:
+            raise NotPlain
         graph.modules.check()
 
 
 def _run(code: bytes, running: list[Any], is_alone: bool) -> None:
-    file = io.BytesIO(memoryview(code)[1:])
-    pickle.load(file)
+    if is_alone:
+        load_world()
     with _unpickling(is_alone):
-        number, tasks, generators = Unpickler(file).load()
-    graph.generators.begin(generators)
-    chance.seed(f"{graph.seed} {number}")
-    chance.seed_numba()
+        number, tasks, generators = load(memoryview(code)[1:], world.here.objects)
+    graph.generators.begin(world.here.generators + generators)
+    chance.seed(number, is_plain=not is_alone)
     values, objects = dict[int, Any](), list[Any]()  # A task may leave a generator in the latter.
     uses = collections.Counter(one for *_, inputs, _ in tasks for one in inputs.values())
     if is_alone:
@@ -173,7 +180,7 @@ def _run(code: bytes, running: list[Any], is_alone: bool) -> None:
                 if (memory := worker.take(one))[0] and not is_alone:
                     raise NotPlain
                 with _unpickling(memory[0]):
-                    values[one], found = unpack(memory)
+                    values[one], found = unpack(memory, world.here.objects)
                 objects += [values[one]] if memory[0] else []
                 del memory
                 graph.generators.receive(found)
@@ -187,7 +194,6 @@ def _run(code: bytes, running: list[Any], is_alone: bool) -> None:
     report = graph.generators.report()
     if is_alone:
         running.clear()  # Nothing tells which task it was.
-        constants.check([one for k in set(functions_of(code)) for one in graph.unused[k]])
         leftovers.check(graph.generators.forget_made())
     if place := int.from_bytes(code[-8:]):
         keep(place, report)

@@ -6,9 +6,10 @@ import mmap
 import os
 import struct
 import weakref
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from typing import Any
 
+from .copying import Copier
 from .pickling import pack
 
 SOCKET, MEMORY = 3, 4  # As in src/node/keeper.hpp.
@@ -70,8 +71,8 @@ class Worker:
         self.ask(TAKE, value, self.offset, memory.size)
         return memory
 
-    def keep(self, task: int, value: object, refer: Callable[[object], Any]) -> None:
-        memory = pack(value, self.allocate, refer)
+    def keep(self, task: int, value: object, copier: Copier) -> None:
+        memory = pack(value, self.allocate, copier)
         self.ask(KEEP, task, self.offset, memory.size)
 
     def finish(self, failure: bytes) -> None:

@@ -69,8 +69,16 @@ class Disk:
         return self.was_opened
 
 
+def look_at(path: str) -> None:
+    """Has the file compared with the program's, whoever asks."""
+    with contextlib.suppress(OSError):
+        os.close(os.open(path, os.O_RDONLY))
+
+
 def _is_harmless_probe() -> bool:
     for frame, _ in traceback.walk_stack(sys._getframe()):
+        if frame.f_code is look_at.__code__:
+            break
         if f"{frame.f_globals.get('__name__')}.".startswith(PROBING):
             return True
         if frame.f_code is Disk._was_used.__code__:

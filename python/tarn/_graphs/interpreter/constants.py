@@ -7,23 +7,19 @@ import zlib
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from .pickling import may_keep_state
+from .copying import may_keep_state, names_in
 
 SCALARS = bool, int, float, complex, str, bytes
 OPTIONS_OF_STATELESS = "dask.config", "pandas._config.config", "xarray.core.options"
-Sent = tuple[types.FunctionType, object]  # A function of numba's, and its constants in the program.
-
-# Each of a graph's functions has its own copy of a module. numba uses only the first copy of a
-# function of its own, and so the first module's globals.
-_firsts: dict[str, object] = {}
-unused: list[Sent] = []  # The later copies, in the latest pickle.
 
 
 def _is_name(key: object) -> bool:
     return type(key) in SCALARS and not str(key).startswith("__")
 
 
-def _described(value: Any, depth: int, other: Callable[[Any], object] = lambda _: None) -> object:
+def described(
+    value: Any, depth: int = 0, other: Callable[[Any], object] = lambda _: None
+) -> object:
     """Numbers, text and arrays count, also within containers and objects down to `depth`. `other`
     describes the rest.
     """
@@ -38,18 +34,18 @@ def _described(value: Any, depth: int, other: Callable[[Any], object] = lambda _
     if issubclass(kind, enum.Enum):
         return value.name
     if issubclass(kind, tuple):
-        return [_described(one, depth, other) for one in value]
+        return [described(one, depth, other) for one in value]
     if not depth or kind in (types.ModuleType, types.FunctionType):
         return other(value)
     if kind in (list, set):
-        return [_described(one, depth - 1, other) for one in value]
+        return [described(one, depth - 1, other) for one in value]
     try:
         items = list(
             (value if kind is dict else object.__getattribute__(value, "__dict__")).items()
         )
     except (AttributeError, TypeError):
         return other(value)
-    found = ((key, _described(one, depth - 1, other)) for key, one in items if _is_name(key))
+    found = ((key, described(one, depth - 1, other)) for key, one in items if _is_name(key))
     return {key: one for key, one in found if one is not None}
 
 
@@ -61,28 +57,23 @@ def _identity(value: object) -> int | None:
 def of_libraries() -> dict[str, object]:
     """Their options. Only this process and its forks can compare them."""
     return {
-        name: _described(object.__getattribute__(module, "__dict__"), 4, _identity)
+        name: described(object.__getattribute__(module, "__dict__"), 4, _identity)
         for name in OPTIONS_OF_STATELESS
         if issubclass(type(module := sys.modules.get(name)), types.ModuleType)
     }
-
-
-def _names_in(code: types.CodeType) -> list[str]:
-    inner = (one for one in code.co_consts if isinstance(one, types.CodeType))
-    return [*code.co_names, *(name for one in inner for name in _names_in(one))]
 
 
 def _reached(value: Any, names: list[str], seen: set[object]) -> Iterator[object]:
     """numba follows a function's names into modules and other functions."""
     if type(value).__module__.startswith("numba."):
         value = getattr(getattr(value, "_dispatcher", value), "py_func", None)
-    if isinstance(value, types.FunctionType):
-        names, space = _names_in(value.__code__), value.__globals__
+    if type(value) is types.FunctionType:
+        names, space = sorted(names_in(value.__code__)[1]), value.__globals__
         place: object = value
-    elif isinstance(value, types.ModuleType):
+    elif issubclass(type(value), types.ModuleType):
         space, place = vars(value), (value, *names)
     else:
-        yield _described(value, 0)
+        yield described(value, 0)
         return
     is_numbas = str(space.get("__name__")).partition(".")[0] == "numba"
     if place not in seen and may_keep_state(value) and not is_numbas:
@@ -93,23 +84,3 @@ def _reached(value: Any, names: list[str], seen: set[object]) -> Iterator[object
 
 def of_function(function: Any) -> object:
     return [one for one in _reached(function, [], set()) if one is not None]
-
-
-def numbas_parts(kind: Any, maker: Any, states: dict[str, Any], in_program: object) -> Any:
-    """Unpickles what numba makes one of its functions from."""
-    if "uuid" in states and (function := states.get("py_func")):
-        if function.__module__ not in sys.modules:
-            function.__module__ = None  # numba could not link its calls of itself.
-        if _firsts.setdefault(states["uuid"], function) is not function:
-            unused.append((function, in_program))
-    return kind(maker, states)
-
-
-def check(functions: list[Sent]) -> None:
-    for function, in_program in functions:
-        if of_function(function) != in_program:
-            raise RuntimeError(
-                f"a task changed a global that the numba function {function.__name__} uses, and "
-                f"shares that function with others. Set the global in your program, or pass it as "
-                f"an argument"
-            )

@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from types import CodeType, FrameType
 
 from . import NAME_ON_NODES
-from .pickling import STATELESS
+from .copying import STATELESS
 
 # Their imports read no options but the environment's, and their own.
 LIBRARIES = {*STATELESS, "numba", "llvmlite"}
@@ -33,11 +33,23 @@ def importer() -> FrameType | None:
     return next((frame for frame in frames if package_of(frame) not in machinery), None)
 
 
+class Misled(BaseException):
+    """A fork has modules that were imported ahead for other code than it has."""
+
+
 class FirstCode:
     """Watches calls from the start of a fork's tasks, until one is of unknown code."""
 
     def __init__(self) -> None:
         self._code: CodeType | None = None
+        self.expected: object = None  # The `signature` of the code that imports were repeated for.
+
+    def signature(self) -> object:
+        return (self._code.co_code, self._code.co_names) if self._code else ()
+
+    def check(self) -> None:
+        if self.expected not in (None, self.signature()):
+            raise Misled
 
     def watch(self) -> None:
         sys.setprofile(self._on_call)
@@ -49,6 +61,7 @@ class FirstCode:
         if not any(package_of(one) in IMPORTERS for one, _ in traceback.walk_stack(frame)):
             self._code = frame.f_code
             sys.setprofile(None)
+            self.check()
 
     @contextlib.contextmanager
     def importing(self) -> Iterator[None]:
@@ -69,13 +82,12 @@ class FirstCode:
         run = (one for one in dis.get_instructions(frame.f_code) if one.offset <= frame.f_lasti)
         return all(one.opname in IMPORTING for one in run)
 
-    def is_unread_by(self, module: str) -> bool:
-        """Whether this import gives the same module, whatever the fork's tasks have set."""
-        if module.partition(".")[0] in KNOWN | LIBRARIES:
-            return True
-        frame = importer()
-        is_for_a_library = frame and package_of(frame) in LIBRARIES - sys.stdlib_module_names
-        return bool(is_for_a_library) or self.has_only_imported()
+
+def is_a_librarys(module: str) -> bool:
+    """Whether this import gives the same module whatever tasks have set, and changes no other."""
+    frame = importer()
+    is_for_a_library = frame and package_of(frame) in LIBRARIES - sys.stdlib_module_names
+    return module.partition(".")[0] in KNOWN | LIBRARIES or bool(is_for_a_library)
 
 
 first_code = FirstCode()

@@ -13,7 +13,7 @@ import sys
 from collections.abc import Iterable, Iterator
 from typing import Any
 
-from .chance import chance, dasks_generators
+from .chance import chance, dasks_generators, sympys_generators
 
 
 def _unfrozen() -> dict[int, Any]:
@@ -72,7 +72,12 @@ class Leftovers:
         dasks_generators().clear()
         draws = random.random, sys.modules["numpy.random"].normal
         others = _ids_within(
-            [*allowed, *chance.for_names, *(getattr(one, "__self__") for one in draws)]
+            [
+                *allowed,
+                *chance.for_names,
+                *sympys_generators(),
+                *(getattr(one, "__self__") for one in draws),
+            ]
         )
         for k in self._loaded.keys() - self._undrawn() - others:
             raise RuntimeError(

@@ -19,11 +19,12 @@ import warnings
 from collections.abc import Callable
 from typing import Any, BinaryIO, NamedTuple, NoReturn
 
-from . import bundles
+from . import bundles, world
 from .bundles import graph
 from .chance import chance
 from .channel import worker
 from .confinement import SECONDS_BETWEEN_LOOKS, Confinement
+from .first_code import Misled
 from .pickling import pack
 from .warming import Lessons, Notes, Warmth, imports
 
@@ -31,6 +32,7 @@ from .warming import Lessons, Notes, Warmth, imports
 PRELOADED = """numpy.random cloudpickle dask dask.array pandas xarray flox numba scipy.fft
     scipy.interpolate scipy.linalg scipy.ndimage scipy.optimize scipy.signal scipy.sparse
     scipy.special scipy.stats numba.np.arraymath numba.np.npyimpl numba.typed""".split()
+MOST_WARM_COPIES = 4  # For a graph. The last repeats only the imports that suit every bundle.
 ENDS_TO_PASS_ON = 128 + signal.SIGKILL, os.EX_IOERR  # The worker reads these exit codes.
 
 confinement: Confinement = None  # type: ignore[assignment]
@@ -39,7 +41,8 @@ confinement: Confinement = None  # type: ignore[assignment]
 class Outcome(NamedTuple):
     failure: bytes = b""
     is_declined: bool = False  # The bundle must run in another process.
-    lessons: Lessons = [], []
+    is_misled: bool = False  # A new warm copy may be that.
+    lessons: Lessons = Lessons()
     needed: list[str] = []  # Of PRELOADED.
 
 
@@ -48,7 +51,7 @@ def described(error: BaseException, running: list[Any]) -> bytes:
     stack = traceback.extract_tb(error.__traceback__)
     frames = [(one.filename, one.lineno, one.name) for one in stack if one.filename != "<string>"]
     try:
-        whole = bytes(pack(error, bytearray))
+        whole = bytes(pack(error, bytearray, world.ResultCopier()))
     except Exception:
         whole = b""
     summary = f"{type(error).__name__}: {error}"[:10_000]
@@ -128,7 +131,7 @@ class Root:
         self._plain: Copy | None = None
         self._warm: Copy | None = None
         self._warmth: Warmth | None = None  # In that copy.
-        self._is_cold = False
+        self._is_cold, self._misled = False, 0
         self._wanted, self._unloaded = set(PRELOADED[:2]), list(PRELOADED)
 
     def run(self, common: bytes, code: bytes) -> bytes:
@@ -140,7 +143,7 @@ class Root:
             if not self._common:
                 sys.path[:] = paths
                 os.environ.update(environment)
-            self._common, self._is_cold = common, False
+            self._common, self._is_cold, self._misled = common, False, 0
         try:
             outcome = self._hand_over(code)
         except Exception as error:
@@ -172,12 +175,13 @@ class Root:
         self._end_copies(is_warm_kept=True)  # The plain one may hold much memory.
         if not self._warm:
             self._preload(code)
-        if not self._is_cold:
+        while not self._is_cold:
             self._warm = self._warm or Copy(self._serve_warm, has_forks=True)
             if not (outcome := self._warm.run(code)).is_declined:
                 return outcome
             self._end_copies()
-            self._is_cold = True
+            self._is_cold = not outcome.is_misled
+            self._misled += outcome.is_misled
         return self._run_alone(code)
 
     def _preload(self, code: bytes) -> None:
@@ -202,10 +206,13 @@ class Root:
     def _serve_here(self, code: bytes, is_alone: bool) -> Outcome:
         running: list[Any] = []
         imports.for_root = [] if is_alone else self._unloaded
+        imports.may_note_any = self._misled + 1 < MOST_WARM_COPIES
         try:
             self._begin_graph()
             notes = Notes() if is_alone else None
             bundles.run(code, running, is_alone)
+        except Misled:
+            return Outcome(is_declined=True, is_misled=True)
         except BaseException as error:
             if isinstance(error, bundles.NotPlain) or imports.left_to_root:
                 return Outcome(is_declined=True, needed=imports.left_to_root)
@@ -221,7 +228,7 @@ class Root:
         try:
             self._begin_graph()
             self._warmth = self._warmth or Warmth()
-            if not self._warmth.prepare(code):
+            if not self._warmth.prepare():
                 return Outcome(is_declined=True)
         except BaseException:  # A fork of the root meets it too, if it matters.
             return Outcome(is_declined=True)

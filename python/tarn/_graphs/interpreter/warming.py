@@ -12,17 +12,34 @@ import traceback
 import types
 from collections.abc import Callable
 from importlib.machinery import ExtensionFileLoader, SourceFileLoader
-from typing import Any
+from typing import Any, NamedTuple
 
 from . import constants
-from .bundles import NotPlain, functions_of, graph, part
+from .bundles import NotPlain, graph, load_world
 from .chance import chance
-from .first_code import first_code
+from .first_code import first_code, is_a_librarys
 from .leftovers import leftovers
 
 # A function's address and type, and its constants with the call that compiles it.
 Compiled = tuple[int, str, bytes]
-Lessons = tuple[list[str], list[Compiled]]
+
+
+class Lessons(NamedTuple):
+    modules: list[str] = []
+    compiled: list[Compiled] = []
+    # If the imports may change other modules, they are only for bundles that begin with this code.
+    only_for: object = None
+
+
+def _suit_to_confinement(module: Any) -> None:
+    if module.__name__ == "multiprocessing.context":
+        # A ThreadPool and numba need these. Their own kind is a file that no task may make.
+        module.BaseContext.Lock = lambda _: threading.Lock()
+        module.BaseContext.RLock = lambda _: threading.RLock()
+    elif module.__name__ == "numba.core.cpu_options":
+        # A task has one thread. numba's pool would draw other numbers, and abort if loops nest.
+        usual = module.ParallelOptions.__init__
+        module.ParallelOptions.__init__ = lambda options, _: usual(options, False)
 
 
 class Imports:
@@ -30,6 +47,8 @@ class Imports:
 
     def __init__(self) -> None:
         self.noted: list[str] = []
+        self.are_all_libraries = True
+        self.may_note_any = True
         self.for_root: list[str] = []  # It should import these, so that later graphs have them too.
         self.left_to_root: list[str] = []
         self._depth = 0
@@ -56,19 +75,21 @@ class Imports:
             is_repeatable = not self._depth and sys.modules.get(name) is module
             if self._usual and not self._depth and self._usual != self._surroundings():
                 self._usual = None
-            is_repeatable = is_repeatable and bool(self._usual) and first_code.is_unread_by(name)
+            is_repeatable = is_repeatable and bool(self._usual)
+            if is_repeatable and not is_a_librarys(name):
+                is_repeatable = self.may_note_any and first_code.has_only_imported()
+                self.are_all_libraries &= not is_repeatable
             loading = leftovers.loading(f"the import of {name}")
             with first_code.importing(), chance.importing(module), loading:
                 self._depth += 1
                 try:
-                    run_module(loader, module)
+                    with graph.settings.importing(
+                        name
+                    ) if graph.settings else contextlib.nullcontext():
+                        run_module(loader, module)
                 finally:
                     self._depth -= 1
-                if name == "multiprocessing.context":
-                    # A ThreadPool needs one. Its own kind is a file that no task may make.
-                    module.BaseContext.Lock = lambda _: threading.Lock()
-                if graph.settings:
-                    graph.settings.apply_to(name)
+                _suit_to_confinement(module)
             if is_repeatable:
                 self.noted.append(name)
                 self._usual = self._surroundings()
@@ -110,7 +131,8 @@ class Notes:
         self._compiled[id(function), type(function).__name__, text] = None
 
     def lessons(self) -> Lessons:
-        return imports.noted, list(self._compiled)
+        only_for = None if imports.are_all_libraries else first_code.signature()
+        return Lessons(imports.noted, list(self._compiled), only_for)
 
 
 def _compile(compiled: list[Compiled]) -> None:
@@ -151,18 +173,18 @@ class Warmth:
     """In a graph's warm copy."""
 
     def __init__(self) -> None:
-        self.lessons: Lessons = [], []
+        self.lessons = Lessons()
         self._at_first = _unfit_for_forks()
 
-    def prepare(self, code: bytes) -> bool:
+    def prepare(self) -> bool:
         """Whether a bundle may still fork from this process."""
-        (modules, compiled), self.lessons = self.lessons, ([], [])
-        functions = set(functions_of(code)) - graph.functions.keys()
+        (modules, compiled, only_for), self.lessons = self.lessons, Lessons()
+        if only_for is not None:
+            first_code.expected = only_for
+        is_new = load_world()
         for name in modules:
             importlib.import_module(name)
-        for number in sorted(functions):
-            part(number)
         if compiled:
             _compile(compiled)
         gc.freeze()
-        return not (modules or functions or compiled) or _unfit_for_forks() == self._at_first
+        return not (modules or is_new or compiled) or _unfit_for_forks() == self._at_first
