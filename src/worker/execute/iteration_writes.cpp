@@ -38,7 +38,8 @@ void IterationWrites::assign(Slot slot, const Point4& index, Bits value) {
                       index == context.index && launch_.pieces() != nullptr &&
                       view.array->spec.layout.rank == launch_.pieces()->layout().spec().rank;
   const bool is_first = (context.written & bit_of(slot)) == 0;
-  if (workspace::OwnRuns* runs = is_own && is_first ? nullptr : runs_for(view, index, 0))
+  if (workspace::OwnRuns* runs =
+          is_own && (is_first || runs_of(slot) == nullptr) ? nullptr : runs_for(view, index, 0))
     return runs->assign(index, value);
   const Place place = view.array->layout.place_of(index);
   if (!is_own) return own_writes(slot).assign(slot, place, value);
@@ -79,6 +80,8 @@ workspace::OwnRuns* IterationWrites::runs_for(const View& view, const Point4& fi
     held_writes().begin_runs(*view.array);
     if (context.box.slots == 0) context.box = {0, first, first};
     context.box.slots |= bit_of(slot);
+  } else if (has_only_shared_bit(view)) {
+    held_writes().begin_runs(*view.array);
   }
   for (int a = 0; a < kMaxRank; ++a) context.box.cover(a, first[a]);
   workspace::OwnRuns* runs = runs_of(slot);
@@ -87,6 +90,17 @@ workspace::OwnRuns* IterationWrites::runs_for(const View& view, const Point4& fi
     return runs;
   fiber_.writes->dissolve(*runs);
   return nullptr;
+}
+
+// Whether the iteration has not written the array, but another whose slot has the same bit.
+bool IterationWrites::has_only_shared_bit(const View& view) {
+  const Slot slot = view.array->spec.slot;
+  if (launch_.message().slots <= 64) return false;
+  take_back_logged();
+  if (fiber_.writes != nullptr && (fiber_.writes->lists(slot) || fiber_.writes->runs_of(slot)))
+    return false;
+  const layout::Layout& layout = view.array->layout;
+  return !layout.contains(context.index) || !has_written(view, layout.place_of(context.index));
 }
 
 void IterationWrites::dissolve_runs() {

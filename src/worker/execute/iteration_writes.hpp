@@ -105,6 +105,7 @@ class IterationWrites {
   workspace::OwnRuns* runs_of(Slot slot);
   workspace::OwnRuns* runs_for(const View& view, const Point4& first,
                                std::optional<std::size_t> more);
+  bool has_only_shared_bit(const View& view);
   void dissolve_runs();
   void pass_on_runs(Index iteration);
   void assign(const View& view, layout::Place place, Bits value);

@@ -37,6 +37,8 @@ class OwnWrites {
     return position < entries_.size() ? &entries_[position] : nullptr;
   }
 
+  bool lists(Slot slot) const { return std::ranges::count(slots_, slot) > 0; }
+
   void assign(Slot slot, Place place, Bits value) {
     Entry& found = entry(slot, place);
     found.assigned = value;
@@ -73,6 +75,7 @@ class OwnWrites {
   }
   void clear() {
     entries_.clear();
+    slots_.clear();
     greatest_ = {};
     if (!positions_.empty()) positions_.clear();
   }
@@ -115,6 +118,7 @@ class OwnWrites {
     const std::size_t position = position_of(key);
     if (position < entries_.size()) return entries_[position];
     greatest_ = std::max(greatest_, key);
+    if (entries_.empty() || (entries_.back().slot != slot && !lists(slot))) slots_.push_back(slot);
     Entry& added = entries_.emplace_back();
     added.slot = slot;
     added.place = place;
@@ -122,6 +126,7 @@ class OwnWrites {
   }
 
   std::vector<Entry> entries_;
+  std::vector<Slot> slots_;  // Of those.
   Key greatest_;
   mutable absl::flat_hash_map<Key, std::size_t, Hash> positions_;  // Of the first entries.
 };
