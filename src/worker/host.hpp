@@ -36,7 +36,9 @@ struct Host {
               cache.pager().set_held(is_held);
               if (!is_held) wake_threads();
             }};
-  std::function<std::optional<Overrun>(const Launch&)> find_overrun;  // On the loop's thread.
+  // These two are for the loop's thread. The second says whether a thread is in one of its bodies.
+  std::function<std::optional<Overrun>(const Launch&)> find_overrun;
+  std::function<bool(const Launch&)> is_running;
   std::atomic<std::int64_t> backlog_ns = 0;  // The shipped calls that wait here.
   LinkRate link{transport, self.node};
   Prefetches prefetches;

@@ -41,6 +41,7 @@ class Executor {
 
   // On the loop's thread.
   std::optional<Overrun> find_overrun(const Launch& launch);
+  bool runs(const Launch& launch) const { return is_working_ && whereabouts_->look(launch); }
 
   // For its own thread.
   Whereabouts& whereabouts() { return *whereabouts_; }

@@ -16,7 +16,14 @@ constexpr std::size_t kMostTapePerMemory = 8;
 void SealedStore::forget(std::uint64_t operation) {
   const std::lock_guard lock(mutex);
   ledger.forget(operation);
-  bytes.erase(operation);
+  kept.erase(operation);
+}
+
+Duration SealedStore::age(Time now) {
+  const std::lock_guard lock(mutex);
+  Time oldest = now;
+  for (const auto& [operation, work] : kept) oldest = std::min(oldest, work.since);
+  return now - oldest;
 }
 
 void Resumption::begin() {
@@ -53,9 +60,9 @@ bool Resumption::has_room() const {
   const std::lock_guard lock(store.mutex);
   std::size_t all = 0;
   std::size_t earlier = 0;
-  for (const auto& [operation, bytes] : store.bytes) {
-    all += bytes;
-    earlier += operation != present_->operation ? bytes : 0;
+  for (const auto& [operation, work] : store.kept) {
+    all += work.bytes;
+    earlier += operation != present_->operation ? work.bytes : 0;
   }
   return all / kMostTapePerMemory < memory && (resumes() || earlier < memory / kEarlierTapesShare);
 }
@@ -74,7 +81,9 @@ void Resumption::seal(std::vector<Tape::Part> parts, const blocks::BlockSets& re
   SealedWork* work =
       launch_.is_over() ? nullptr : store.ledger.open(*present_, launch_.ref().member);
   if (work == nullptr) return;
-  for (const Tape::Part& part : parts) store.bytes[present_->operation] += part.size;
+  const SealedStore::Kept none{launch_.host().loop.now()};
+  SealedStore::Kept& kept = store.kept.try_emplace(present_->operation, none).first->second;
+  for (const Tape::Part& part : parts) kept.bytes += part.size;
   add_to(effects.read, read);
   work->effects.add(std::move(effects));
   std::ranges::move(parts, std::back_inserter(work->parts));

@@ -30,9 +30,14 @@ struct SealedWork {
 struct SealedStore {
   std::mutex mutex;
   placement::TryLedger<SealedWork> ledger;
-  std::map<std::uint64_t, std::size_t> bytes;  // By operation.
+  struct Kept {
+    Time since;
+    std::size_t bytes = 0;
+  };
+  std::map<std::uint64_t, Kept> kept;  // By operation.
 
   void forget(std::uint64_t operation);
+  Duration age(Time now);  // Of the oldest.
 };
 
 // Any thread may call it, except where a member says otherwise.

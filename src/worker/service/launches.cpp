@@ -18,7 +18,7 @@ constexpr auto kPauseForBodies = std::chrono::microseconds(20);
 bool stop_bodies(Service& service) {
   for (const auto& [workspace, open] : service.workspaces().all()) {
     for (const auto& launch : open.launches)
-      if (launch->threads() > 0) launch->give_up(no_longer_here());
+      if (launch->threads() > 0) service.workspaces().abandon(launch);
   }
   return std::ranges::none_of(service.executors(),
                               [](const auto& thread) { return thread->is_working(); });
@@ -86,6 +86,7 @@ void start_launch(Service& service, StartLaunch message, Done<Outcome> done) {
   if (runs_bodies && ambient::is_worker_spoilt())
     return done(Outcome{.status = fault(Code::kBusy, "a body has stopped while it held a lock"),
                         .needs_new_workers = true});
+  if (runs_bodies && workspaces.is_held_up()) return done(held_up());
   const bool sets_up = runs_bodies && !statics::are_set_up(message);
   if (sets_up && !stop_bodies(service)) {
     service.host().loop.after(kPauseForBodies,

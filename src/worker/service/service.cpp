@@ -12,6 +12,9 @@ Service::Service(Host& host) : host_(host) {
     for (const auto& executor : executors_) all.add({.overrun = executor->find_overrun(launch)});
     return all.overrun;
   };
+  host.is_running = [this](const Launch& launch) {
+    return std::ranges::any_of(executors_, [&](const auto& one) { return one->runs(launch); });
+  };
   host.wake_threads = [this] {
     for (const auto& executor : executors_) executor->wake();
   };

@@ -4,12 +4,17 @@ namespace tarn::worker {
 namespace {
 
 constexpr auto kLongestWaitForLaunch = std::chrono::seconds(10);
-constexpr auto kLongestSpin = std::chrono::seconds(4);
+constexpr Duration kLeastWaitForThread = std::chrono::seconds(2);
 
 }  // namespace
 
 Status no_longer_here() {
   return fault(Code::kBusy, "a worker no longer has the loop that it was asked about");
+}
+
+Outcome held_up() {
+  return {.status = fault(Code::kBusy, "a body of a try that was given up has kept its thread"),
+          .needs_new_workers = true};
 }
 
 std::shared_ptr<Launch> OpenWorkspace::find(LaunchRef ref) const {
@@ -86,21 +91,32 @@ void OpenWorkspaces::close(std::uint64_t workspace, Done<> done) {
   for (auto next = early_.lower_bound({workspace});
        next != early_.end() && next->first.workspace == workspace;)
     release_early((next++)->first);
-  for (const auto& launch : open.mapped().launches) {
-    launch->give_up(no_longer_here());
-    if (launch->message().members > 1 && !launch->is_idle()) watch_for_spinning(launch);
-  }
+  for (const auto& launch : open.mapped().launches) abandon(launch);
 }
 
-// A convoy's body may have read what is out of date, and never end. The next try would wait for its
-// thread, and only a new worker gives that back.
-void OpenWorkspaces::watch_for_spinning(std::weak_ptr<Launch> given_up) {
-  host_.loop.after(Overrun::kBetweenLooks, [this, given_up = std::move(given_up)] {
-    const std::shared_ptr<Launch> launch = given_up.lock();
-    if (!launch) return;
-    const std::optional<Overrun> overrun = host_.find_overrun(*launch);
-    if (overrun && Duration(overrun->ns) > kLongestSpin) std::_Exit(EXIT_FAILURE);
-    watch_for_spinning(given_up);
+// New workers lack the sealed work, so it waits for as long as that and the launch have taken.
+void OpenWorkspaces::abandon(const std::shared_ptr<Launch>& launch) {
+  launch->give_up(no_longer_here());
+  const Time now = host_.loop.now();
+  const Duration wait =
+      std::max({kLeastWaitForThread, Duration(static_cast<Duration::rep>(launch->age_ns())),
+                host_.sealed ? host_.sealed->age(now) : Duration{}});
+  abandoned_.try_emplace(launch, now + wait);
+  if (!std::exchange(is_watching_, true)) watch_abandoned();
+}
+
+void OpenWorkspaces::watch_abandoned() {
+  host_.loop.after(Overrun::kBetweenLooks, [this] {
+    std::erase_if(abandoned_, [](const auto& entry) { return entry.first.expired(); });
+    is_held_up_ = std::ranges::any_of(abandoned_, [this](const auto& entry) {
+      const std::shared_ptr<Launch> launch = entry.first.lock();
+      return launch && host_.loop.now() > entry.second && host_.is_running(*launch);
+    });
+    for (const auto& [id, open] : open_)
+      for (const auto& launch : open.launches)
+        if (is_held_up_ && launch->runs_bodies() && !launch->is_idle()) launch->report(held_up());
+    is_watching_ = !abandoned_.empty();
+    if (is_watching_) watch_abandoned();
   });
 }
 

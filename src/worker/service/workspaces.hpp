@@ -12,6 +12,8 @@ namespace tarn::worker {
 
 // The answer to a request that is stale, or whose launch or workspace has ended.
 Status no_longer_here();
+// For a launch whose worker is_held_up().
+Outcome held_up();
 
 struct OpenWorkspace {
   std::shared_ptr<workspace::Workspace> workspace;  // Null until it has been briefed.
@@ -54,8 +56,14 @@ class OpenWorkspaces {
   // `done` is called once its memory and disk are free.
   void close(std::uint64_t workspace, Done<> done);
 
+  // Gives up a launch that the caller has done with. No body can be stopped, and one may never end,
+  // as it may wait for an iteration that will not run now. Every later launch needs its thread. So
+  // if it keeps that for long, the worker is *held up*, and has the caller replace all workers.
+  void abandon(const std::shared_ptr<Launch>& launch);
+  bool is_held_up() const { return is_held_up_; }
+
  private:
-  void watch_for_spinning(std::weak_ptr<Launch> given_up);
+  void watch_abandoned();
 
   Host& host_;
   std::map<std::uint64_t, OpenWorkspace> open_;
@@ -63,6 +71,10 @@ class OpenWorkspaces {
   // Workspaces that have not been freed yet, each with the requests to close it.
   std::map<std::uint64_t, std::vector<Done<>>> unfreed_;
   std::map<LaunchRef, std::vector<WithLaunch>> early_;
+  // Until they are freed. Each has the time after which it holds the worker up.
+  std::map<std::weak_ptr<Launch>, Time, std::owner_less<>> abandoned_;
+  bool is_watching_ = false;
+  bool is_held_up_ = false;
 };
 
 }  // namespace tarn::worker
