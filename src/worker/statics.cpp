@@ -11,6 +11,7 @@
 #include "process_state/globals/start.hpp"
 #include "process_state/install.hpp"
 #include "worker/execute/thread_scheduler.hpp"
+#include "worker/leftovers.hpp"
 #include "worker/segments.hpp"
 
 namespace tarn::worker {
@@ -104,7 +105,7 @@ void note_made_time(ambient::MadeTime made) {
   // Any other part of an iteration may run elsewhere, or again.
   if ((kind == kRows || kind == kIteration) && thread.fibers().state().depth == 0)
     made.order = std::uint64_t{number(thread.launch().host().self.node)} << 48 | ++calls;
-  kind == kCall ? thread.calls().note_made_time(made) : thread.outcome().made_time.add(made);
+  kind == kCall ? thread.calls().note_effects({made}) : thread.outcome().made_time.add(made);
 }
 
 }  // namespace
@@ -174,7 +175,7 @@ void statics::conclude(const Launch& launch, Outcome& outcome) {
       std::get<LaunchedLoop>(message.kind).lone_runner == launch.host().self.node)
     outcome.status = end_of_rehearsal(message.job, outcome);
   if (message.job.is_rehearsal || outcome.failure) return;
-  if (ambient::have_formats_changed()) [[unlikely]] {
+  if (find_leftover(nullptr) == Leftover::kFormat) [[unlikely]] {
     outcome.status = {Code::kNeedsSerial,
                       "its body prints with a std::setw that main has left pending, or leaves one "
                       "itself. Put each next to what it is for"};

@@ -302,7 +302,7 @@ void Calls::send(CallBatch& batch) {
           return Answers{};
         }
         diagnostics::add_output(reply.output);
-        note_made_time(reply.made_time);
+        note_effects(reply.effects);
         if (reply.body_ns >= 0) estimates->body_ns.add(reply.body_ns);
         if (reply.reads >= 0) estimates->reads.add(reply.reads);
         estimates->result_bytes.add(static_cast<double>(mean_result_bytes(reply)));
@@ -315,9 +315,14 @@ void Calls::send(CallBatch& batch) {
       });
 }
 
-void Calls::note_made_time(const ambient::MadeTime& made) {
-  made_time_.add(made);
-  thread_.outcome().made_time.add(made);
+// They go on to whoever has shipped a call here, which may have made the call that had them.
+void Calls::note_effects(const RunCalls::Effects& more) {
+  effects_.made_time.add(more.made_time);
+  effects_.raised_flags |= more.raised_flags;
+  effects_.has_leftover |= more.has_leftover;
+  thread_.outcome().made_time.add(more.made_time);
+  thread_.outcome().raised_flags |= more.raised_flags;
+  if (more.has_leftover) thread_.sealer().spoil();
 }
 
 void Calls::report(Outcome& outcome) {

@@ -32,8 +32,8 @@ class Calls {
 
   // Of the calls that it has served or sent. A thread may have made its last report before it
   // serves one, so this goes back with each reply.
-  void note_made_time(const ambient::MadeTime& made);
-  const ambient::MadeTime& made_time() const { return made_time_; }
+  void note_effects(const RunCalls::Effects& more);
+  const RunCalls::Effects& effects() const { return effects_; }
 
   // From the scheduler.
   void begin_slice();
@@ -94,7 +94,7 @@ class Calls {
   std::size_t result_size_ = 0;
   bool is_carried_ = false;  // The record has brought the call's result.
   CallBatch* full_ = nullptr;
-  ambient::MadeTime made_time_;
+  RunCalls::Effects effects_;
 };
 
 }  // namespace tarn::worker

@@ -67,7 +67,7 @@ bool Incoming::end(std::uint32_t position) {
   return ++ended_ == offsets_.size();
 }
 
-void Incoming::reply(const placement::Site& site, const ambient::MadeTime& made_time) {
+void Incoming::reply(const placement::Site& site, const RunCalls::Effects& effects) {
   const auto known = [](const placement::Average& average) {
     return average.measured() ? static_cast<float>(average.value()) : -1;
   };
@@ -77,7 +77,7 @@ void Incoming::reply(const placement::Site& site, const ambient::MadeTime& made_
                                   .reads = known(site.reads),
                                   .offsets = offsets_,
                                   .records = results_.take(),
-                                  .made_time = made_time});
+                                  .effects = effects});
 }
 
 void CallQueue::add(Incoming& batch) {

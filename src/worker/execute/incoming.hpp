@@ -44,7 +44,7 @@ class Incoming {
   }
   // Returns whether it was the last.
   bool end(std::uint32_t position);
-  void reply(const placement::Site& site, const ambient::MadeTime& made_time);
+  void reply(const placement::Site& site, const RunCalls::Effects& effects);
 
  private:
   const std::shared_ptr<Launch> launch_;

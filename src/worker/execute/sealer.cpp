@@ -1,6 +1,7 @@
 #include "worker/execute/sealer.hpp"
 
 #include "worker/execute/thread_scheduler.hpp"
+#include "worker/leftovers.hpp"
 
 namespace tarn::worker {
 namespace {
@@ -123,7 +124,9 @@ void Sealer::seal() {
 
 // If so, it seals them. Blocks that another thread has brought to hand are in the read log.
 bool Sealer::is_all_on_tape(std::uint64_t printed) {
-  if (!is_noting() || printed != printed_ || launch_.has_failed()) return false;
+  if (!is_noting() || printed != printed_ || launch_.has_failed() ||
+      find_leftover(&thread_.ambient()) != Leftover::kNone)
+    return false;
   if (tape_->is_empty()) return true;
   RunCalls::Reply logged;
   launch_.read_log().tell(known_, logged);

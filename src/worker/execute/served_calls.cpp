@@ -1,6 +1,7 @@
 #include "worker/execute/served_calls.hpp"
 
 #include "worker/execute/thread_scheduler.hpp"
+#include "worker/leftovers.hpp"
 
 namespace tarn::worker {
 namespace {
@@ -87,11 +88,15 @@ void ServedCalls::run(Incoming& batch, std::uint32_t position) {
 void ServedCalls::end(Incoming& batch, std::uint32_t position) {
   if (!batch.end(position)) return;
   const std::shared_ptr<Incoming> ended = std::move(batches_.extract(&batch).mapped());
+  const Leftover left = find_leftover(&thread_.ambient());
   // The thread may have rested already. An open piece may yet remove its file, and is asked later.
   if (batches_.empty() && !thread_.launch().is_serial() && !thread_.cursor().has_open_pieces() &&
-      thread_.ambient().may_share_files()) [[unlikely]]
+      left == Leftover::kFile) [[unlikely]]
     return thread_.launch().ask_for_serial(ambient::kSharesFile);  // The batch tells its sender.
-  ended->reply(site_of(*ended), thread_.calls().made_time());
+  RunCalls::Effects effects = thread_.calls().effects();
+  effects.raised_flags |= thread_.ambient().flags_to_report();
+  effects.has_leftover |= left != Leftover::kNone;
+  ended->reply(site_of(*ended), effects);
 }
 
 }  // namespace tarn::worker

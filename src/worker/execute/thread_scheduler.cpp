@@ -1,5 +1,7 @@
 #include "worker/execute/thread_scheduler.hpp"
 
+#include "worker/leftovers.hpp"
+
 namespace tarn::worker {
 namespace {
 
@@ -165,7 +167,7 @@ bool ThreadScheduler::rest_if_done(std::uint64_t mark) {
   // Records may have been passed over for want of credit.
   if (queue_scan_.advance()) return true;
 
-  if (ambient_.may_share_files()) [[unlikely]]
+  if (find_leftover(&ambient_) == Leftover::kFile) [[unlikely]]
     launch_->ask_for_caller(ambient::kSharesFile);
   dense_rows_.report(outcome_.traffic);
   planned_.note_rest();

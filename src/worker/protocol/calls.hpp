@@ -17,6 +17,14 @@ struct RunCalls {
     std::uint64_t files = 0;
     TARN_FIELDS(node, length, files)
   };
+  // What the calls may have done to their worker, which may have answered the caller already, or be
+  // lost before it does.
+  struct Effects {
+    ambient::MadeTime made_time;
+    int raised_flags = 0;
+    bool has_leftover = false;  // See leftovers.hpp.
+    TARN_FIELDS(made_time, raised_flags, has_leftover)
+  };
   LaunchRef launch;
   NodeId caller{};
   CodeAddress kernel;
@@ -33,10 +41,10 @@ struct RunCalls {
     std::vector<workspace::BlockKey> read;  // The rest of the log.
     std::vector<ambient::UsedFile> files;
     LogMark known;
-    diagnostics::Output output;       // Its worker may have answered the caller already.
-    ambient::MadeTime made_time;      // Likewise.
+    diagnostics::Output output;
+    Effects effects;
     std::optional<Outcome> given_up;  // Set instead of the rest.
-    TARN_FIELDS(load, body_ns, reads, offsets, records, read, files, known, output, made_time,
+    TARN_FIELDS(load, body_ns, reads, offsets, records, read, files, known, output, effects,
                 given_up)
   };
 };
