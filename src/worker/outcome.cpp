@@ -14,6 +14,8 @@ void Outcome::add(Outcome other) {
   process().add(std::move(other.process()));
   needs_new_workers |= other.needs_new_workers;
   has_spilled |= other.has_spilled;
+  iterations += other.iterations;
+  writes_sent += other.writes_sent;
   if (status.ok() && !other.status.ok()) {
     status = std::move(other.status);
     suspect = other.suspect;

@@ -29,6 +29,10 @@ struct Outcome : ArrayEffects, ProcessEffects {
   bool has_spilled = false;
   bool is_as_before = false;  // For the caller: a replay has surely made the very same writes.
 
+  // The caller checks these against the loop's size, and against what homes have been given.
+  std::uint64_t iterations = 0;   // That have ended, here or in an earlier try.
+  std::uint64_t writes_sent = 0;  // Each is a record, or one block's list.
+
   std::optional<Failure> failure;           // The lowest iteration's.
   bool is_cut_short = false;                // Unless so: lower iterations may not have ended.
   std::optional<Overrun> overrun;           // The lowest.
@@ -38,8 +42,9 @@ struct Outcome : ArrayEffects, ProcessEffects {
   std::vector<history::Part> parts;  // One for each worker, until the caller has recorded them.
   // Unless this shows that the launch has ended, the rest is incomplete.
   placement::LoadReport load_report;
-  TARN_FIELDS(arrays(), process(), status, suspect, needed, needs_new_workers, has_spilled, failure,
-              is_cut_short, overrun, partials, sites, traffic, parts, load_report)
+  TARN_FIELDS(arrays(), process(), status, suspect, needed, needs_new_workers, has_spilled,
+              iterations, writes_sent, failure, is_cut_short, overrun, partials, sites, traffic,
+              parts, load_report)
 
   ArrayEffects& arrays() { return *this; }
   const ArrayEffects& arrays() const { return *this; }

@@ -243,8 +243,8 @@ class Save : public std::enable_shared_from_this<Save> {
                  page = blob.page, checksum = blob.checksum,
                  size = blob.bytes.size()](const Result<Nothing>& result) {
       if (result.ok() && !page.empty()) {
-        page.note_uploaded(
-            std::make_shared<workspace::Upload>(self->host_.cache.uploader(), key, checksum));
+        page.note_uploaded(std::make_shared<workspace::Upload>(
+            self->host_.cache.uploader(), workspace::StoredBlob{key, checksum}));
       }
       self->bytes_uploading_ -= size + store::kBytesOfUploadState;
       self->answered(result.status());
@@ -305,7 +305,7 @@ class Save : public std::enable_shared_from_this<Save> {
   std::size_t calls_ = 0;
   std::size_t bytes_uploading_ = 0;
   std::map<GroupId, std::map<ArrayId, blocks::ArrayWrites>> writes_;
-  SaveStep::Reply reply_;
+  SaveStep::Reply reply_{.writes_arrived = workspace_->arrivals_in(request_.step)};
 };
 
 }  // namespace

@@ -151,6 +151,8 @@ class Dealer : public std::enable_shared_from_this<Dealer> {
     if (board_.finish(node, lot_try, outcome.status.ok(), orders) && receipt.blocks > 0) {
       slots = std::move(receipt.written);
       pass.blocks += receipt.blocks;
+      auto& checksums = pass.output->layer.checksums;
+      if (checksums.size() < workspace::Layer::kMostChecksums) checksums.merge(receipt.checksums);
       pass.outcome.add(std::move(outcome));
       work_.lasts() ? pass.output->transaction->make_lasting() : void(needs_homes_ = true);
     }

@@ -7,6 +7,7 @@
 #include "caller/loops/rounds.hpp"
 #include "process_state/globals/heap.hpp"
 #include "store/catalog/placement.hpp"
+#include "worker/failed_check.hpp"
 
 namespace tarn::loops {
 namespace {
@@ -134,6 +135,7 @@ Outcome LoopInLots::run_passes(worker::LotPass pass, Index left) {
     launch.kind = loop;
     pass.output = work.pass->output->layer;
     pass.output.slots.clear();
+    pass.output.checksums.clear();
     if (work.done) pass.previous = work.done->layer;
 
     const Time pass_began = now_in(program_);
@@ -152,7 +154,11 @@ Outcome LoopInLots::run_passes(worker::LotPass pass, Index left) {
     if (is_whole && loop.stencil) finished = std::move(dealt.work);
 
     LotWork::Pass done = *std::exchange(work.pass, std::nullopt);
-    TARN_CHECK(done.blocks == layout::Layout(loop.layout).block_count());
+    if (done.blocks != layout::Layout(loop.layout).block_count() ||
+        std::cmp_not_equal(done.outcome.iterations, layout::Layout(loop.layout).size()))
+      return {.status =
+                  worker::failed_check("lots ran {} iterations in {} blocks, which is not all",
+                                       done.outcome.iterations, done.blocks)};
     for (const placement::LotRecord& record : done.records)
       done.output->layer.tries.push_back(record.accepted.value());
     if (work.done) work.done->transaction->abandon();
@@ -197,11 +203,13 @@ Outcome LoopInLots::adopt() {
         requests_for(homes, workers_.incarnations().program, request),
         [&](std::size_t, std::uint64_t count, Outcome&) { adopted += count; });
   }
+  if (const std::uint64_t blocks = layout.block_count() * layer.slots.size();
+      outcome.status.ok() && adopted != blocks)
+    outcome.status = worker::failed_check("homes adopted {} blocks, of {}", adopted, blocks);
   if (!outcome.status.ok()) {
     workers_.note_failure();
     return outcome;
   }
-  TARN_CHECK(adopted == layout.block_count() * layer.slots.size());
   outcome = work.outcome;
   outcome.is_as_before = std::exchange(work.was_adopted, true);
   for (const ArrayId array : outcome.arrays_written)

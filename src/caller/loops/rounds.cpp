@@ -8,6 +8,7 @@
 #include "caller/loops/interruption.hpp"
 #include "caller/loops/sweep_gate.hpp"
 #include "placement/helpers.hpp"
+#include "worker/failed_check.hpp"
 #include "worker/relay.hpp"
 
 namespace tarn::loops {
@@ -38,6 +39,18 @@ Outcome cut_short(Outcome outcome, bool at_failure) {
                        .is_overrun = true};
   }
   outcome.is_cut_short = outcome.needs_new_workers = true;
+  return outcome;
+}
+
+// Every iteration of a loop that has succeeded has run once, whichever way it was moved.
+Outcome checked(const worker::StartLaunch& message, Outcome outcome) {
+  const auto* loop = std::get_if<worker::LaunchedLoop>(&message.kind);
+  if (loop == nullptr || !outcome.status.ok() || outcome.failure || message.job.known_failure ||
+      message.job.is_rehearsal)
+    return outcome;
+  const Index size = detail::Lattice{.count = loop->layout.extents}.size();
+  if (std::cmp_not_equal(outcome.iterations, size))
+    outcome.status = worker::failed_check("{} iterations ran, of {}", outcome.iterations, size);
   return outcome;
 }
 
@@ -120,7 +133,7 @@ class Rounds {
       round.spent = age() + workers_.stake();
       note_overrun(program_, message_.job, outcome, round);
       const recovery::Next next = program_.recovery.decide(machine, round).next;
-      if (next == recovery::Next::kEndLaunch) return outcome;
+      if (next == recovery::Next::kEndLaunch) return checked(message_, std::move(outcome));
       if (interruption != nullptr && *interruption)
         return {.status = fault(Code::kDenied, "it was interrupted")};
       if (next == recovery::Next::kCutShort)

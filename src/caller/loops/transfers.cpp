@@ -14,8 +14,9 @@ constexpr std::size_t kMostBoxesInRound = 4096;
 constexpr std::size_t kBlockBytesPerRead = std::size_t{2} << 20;  // One thread decodes them.
 
 // To the latest launch, which has been `sent` that many messages.
-void deliver(WorkerGroup& workers, KeptWrites::Batch writes, std::uint64_t& sent,
-             Outcome& outcome) {
+void deliver(WorkerGroup& workers, KeptWrites::Batch writes, std::uint32_t step,
+             std::uint64_t& sent, Outcome& outcome) {
+  workers.tally().add(step, writes.size());
   auto messages = address_writes(std::move(writes), workers.snapshot(),
                                  workers.ref_to(workers.next_launch() - 1), outcome);
   workers.note_writes(outcome);
@@ -84,13 +85,16 @@ Outcome fetch_boxes(WorkerGroup& workers, Slot slot, const Boxes& boxes, const T
     for (const auto& [node, message] : messages)
       requests.push_back(net::request({node, program}, message));
     outcome.add(workers.call_each<worker::ReadBoxes::Reply>(
-        std::move(requests), [&](std::size_t position, const auto& parts, Outcome&) {
+        std::move(requests), [&](std::size_t position, const auto& parts, Outcome& all) {
           const Boxes& asked = messages[position].second.boxes;
-          for (std::size_t k = 0; k < asked.size(); ++k) {
-            const std::size_t size = bytes_in(asked[k]);
-            const bool is_given = k < parts.size() && parts[k].size() == size;
-            take(asked[k], (is_given ? parts[k] : workspace::zero_block(size)).bytes());
-          }
+          const auto fits = [&](const worker::BlockBox& box, const Buffer& part) {
+            return part.empty() || part.size() == bytes_in(box);
+          };
+          if (!std::ranges::equal(asked, parts, fits))
+            return all.add({.status = worker::reply_of_wrong_size()});
+          for (std::size_t k = 0; k < asked.size(); ++k)
+            take(asked[k],
+                 (parts[k].empty() ? workspace::zero_block(bytes_in(asked[k])) : parts[k]).bytes());
         }));
   }
   return outcome;
@@ -99,11 +103,11 @@ Outcome fetch_boxes(WorkerGroup& workers, Slot slot, const Boxes& boxes, const T
 Outcome send_writes(WorkerGroup& workers, const Operation::Writes& writes, std::uint32_t step) {
   Outcome outcome = workers.launch(worker::Idle{}, {}, {}, step);
   std::uint64_t sent = 0;
-  deliver(workers, writes.blocks, sent, outcome);
+  deliver(workers, writes.blocks, step, sent, outcome);
   for (std::size_t k = 0; writes.more && k < writes.more->batches() && outcome.status.ok(); ++k) {
     Result<KeptWrites::Batch> batch = writes.more->batch(k);
     if (!batch.ok()) return {.status = batch.status()};
-    deliver(workers, std::move(*batch), sent, outcome);
+    deliver(workers, std::move(*batch), step, sent, outcome);
   }
   return outcome;
 }

@@ -183,6 +183,10 @@ Outcome WorkerGroup::take_turn(const std::set<NodeId>& runners, std::uint32_t st
     for (const Closings::Closing& closing : closings) program_.closings.send(closing);
   }
   note_writes(outcome);
+  const bool are_all_stored = std::ranges::all_of(
+      outcome.arrays_written, [](ArrayId id) { return number(id) < workspace::kFirstTransientId; });
+  tally_.add(step, std::exchange(outcome.writes_sent, 0));
+  if (are_all_stored) tally_.add(step, 0, outcome.groups_written);
   return outcome;
 }
 
@@ -232,15 +236,20 @@ Outcome WorkerGroup::save(worker::SaveStep request, const std::set<GroupId>& gro
   for (const GroupId group : groups) table.add_nodes_of(group, nodes);
   request.after.workspace = snapshot_.spec().id;
   request.after.epoch = table.epoch;
-  return call_each<worker::SaveStep::Reply>(
-      requests_for(nodes, incarnations().program, request), [&](std::size_t, auto reply, Outcome&) {
+  Outcome outcome = call_each<worker::SaveStep::Reply>(
+      requests_for(nodes, incarnations().program, request),
+      [&](std::size_t, auto reply, Outcome& all) {
+        gathered.writes_arrived += reply.writes_arrived;
         for (auto& [group, staged] : reply.staged) {
-          TARN_CHECK(groups.contains(group));
+          if (!groups.contains(group))
+            all.add({.status = worker::failed_check("group {} was written unseen", number(group))});
           gathered.staged[group].add(std::move(staged));
         }
         worker::add_to(gathered.depends_on, reply.depends_on);
         std::ranges::move(reply.parts, std::back_inserter(gathered.parts));
       });
+  if (outcome.status.ok()) outcome.status = tally_.check(request.step, gathered);
+  return outcome;
 }
 
 Outcome WorkerGroup::call_for_bytes(std::vector<net::Request> requests, const TakeBytes& take,

@@ -15,6 +15,7 @@
 #include "caller/loops/lot_work.hpp"
 #include "caller/loops/operation.hpp"
 #include "caller/loops/program.hpp"
+#include "caller/loops/write_tally.hpp"
 #include "worker/protocol/launches.hpp"
 
 namespace tarn::loops {
@@ -79,6 +80,7 @@ class WorkerGroup {
   void note_writes(const worker::Outcome& outcome,
                    const std::shared_ptr<const StoredLayer>& layer = nullptr);
   const Versions& versions() const { return versions_; }
+  WriteTally& tally() { return tally_; }
   void note_failure() { has_failed_ = true; }
 
   // Starts the workers that aren't running.
@@ -133,6 +135,7 @@ class WorkerGroup {
   std::atomic<std::uint32_t> launches_ = 0;
   placement::Holders holders_;
   Versions versions_;
+  WriteTally tally_;
   std::set<ArrayId> written_;     // By the last launch.
   std::set<NodeId> needed_;       // Homes that have been written to, and stand-ins.
   std::set<NodeId> briefed_;      // They have the snapshot, and the present homes.

@@ -60,6 +60,8 @@ class Cursor {
   bool has_rest() const { return rest_.has_value(); }
   // About how many it has started or given.
   Index started() const { return started_ - after_row_ - row_.count; }
+  // How many of the pieces that it has left since the last time were run, or are suspended.
+  Index take_count_run() { return std::exchange(run_, 0); }
 
   // Moves to iterations that have still to run, and sets Context::index for them. False at the
   // piece's end.
@@ -85,6 +87,7 @@ class Cursor {
   }
   void leave_piece() {
     last_left_ = launch_.host().loop.now();
+    run_ += piece_->piece.iterations.count - after_row_ - row_.count;
     release(*std::exchange(piece_, nullptr));
   }
 
@@ -124,6 +127,7 @@ class Cursor {
   Index scale_ = 1;            // and its size, in the launch's usual pieces.
   Time last_left_{};           // Other loops may have had the thread since.
   Index started_ = 0;
+  Index run_ = 0;
   bool exhausted_ = false;
 
   OpenPiece* piece_ = nullptr;

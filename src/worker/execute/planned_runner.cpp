@@ -292,6 +292,7 @@ void PlannedRunner::end_piece(const PiecePlan& plan) {
                 {lattice, begin + done, std::min(kPieceIterations, count - done)}, partial.bytes);
     thread_.partials().add(std::move(partial));
   }
+  thread_.outcome().iterations += count;
   thread_.outcome().traffic.iterations_planned += count;
 }
 

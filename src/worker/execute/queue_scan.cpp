@@ -137,7 +137,8 @@ void QueueScan::write(const workspace::OpenArray& array) {
       fits &= store<decltype(value)>(run.bytes(), *dense, shift, exchange::offset_mask(array),
                                      array.shape.elements());
   });
-  if (!fits) launch_.give_up(writes_fit_no_block());
+  if (!fits) return launch_.give_up(writes_fit_no_block());
+  launch_.writes().note_arrival(slice_->count);
 }
 
 void QueueScan::list_writes(const workspace::OpenArray& array) {
@@ -163,7 +164,7 @@ void QueueScan::list_writes(const workspace::OpenArray& array) {
   if (!writes.fit(array)) return launch_.give_up(writes_fit_no_block());
   thread_.outcome().groups_written.insert(array.layout.group_of(writes.block));
   thread_.outcome().arrays_written.insert(array.spec.id);
-  if (Status status = launch_.writes().keep(std::move(writes)); !status.ok())
+  if (Status status = launch_.writes().keep(std::move(writes), slice_->count); !status.ok())
     launch_.give_up(std::move(status));
 }
 

@@ -142,6 +142,7 @@ bool RecordRunner::run_some() {
     scouted_from_ = nullptr;
     thread_.replies().resume_ready();
   }
+  thread_.outcome().iterations += (list_.next - first) / list_.words - (left_end_ - left_.data());
   if (thread_.sealer().is_noting()) note_finished(first);
   taken_ns_ += launch_.age_ns() - began_ns;
   slept_ += history::Waiting::total - slept_before;

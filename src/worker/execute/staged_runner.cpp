@@ -438,6 +438,7 @@ StagedRunner::Progress StagedRunner::write(int count) {
                                 launch_.age_ns() - space.call_began_ns);
   if (thread_.sealer().is_noting())
     thread_.sealer().note_finished(std::span(space.words.data(), space.count));
+  thread_.outcome().iterations += space.count;
   thread_.outcome().traffic.iterations_staged += space.count;
   return Progress::kHasEnded;
 }

@@ -169,6 +169,7 @@ bool ThreadScheduler::rest_if_done(std::uint64_t mark) {
 
   if (find_leftover(&ambient_) == Leftover::kFile) [[unlikely]]
     launch_->ask_for_caller(ambient::kSharesFile);
+  outcome_.iterations += cursor_.take_count_run();
   dense_rows_.report(outcome_.traffic);
   planned_.note_rest();
   report_reads(outcome_);

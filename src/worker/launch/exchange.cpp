@@ -219,6 +219,7 @@ void Exchange::send(exchange::RecordSorter& records, Outcome& outcome) {
       {type, head_for(type), records.blocks(), records.records()}, deals_++);
   std::size_t count = records.size();
   records.clear();
+  if (type.is_write()) outcome.writes_sent += count;
   std::vector<Parcel> parcels;
   std::vector<exchange::Batch> own;
   Tape* const tape = type.is_write() ? launch_.resumption().tape() : nullptr;
@@ -241,7 +242,7 @@ void Exchange::send(exchange::RecordSorter& records, Outcome& outcome) {
 
 void Exchange::send(std::vector<workspace::BlockWrites> writes, Outcome& outcome) {
   if (Tape* tape = launch_.resumption().tape()) tape->encode(Tape::Kind::kWrites, writes);
-  Outcome touched;
+  Outcome touched{.writes_sent = writes.size()};
   auto messages = address_writes(std::move(writes), launch_.workspace(), launch_.ref(), touched);
   if (!touched.status.ok()) return launch_.report(std::move(touched));
   outcome.add(std::move(touched));

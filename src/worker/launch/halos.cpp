@@ -110,7 +110,7 @@ Result<Buffer> Halos::read(const Halo& halo, const workspace::StoredVersion& ver
   workspace::BlockCache& cache = launch_.host().cache;
   const workspace::OpenArray& array = launch_.array(halo.key.first);
   const auto upload = [&] {
-    return std::make_shared<workspace::Upload>(cache.uploader(), *version.blob, std::nullopt);
+    return std::make_shared<workspace::Upload>(cache.uploader(), *version.blob);
   };
   const Result<Buffer> block =
       version.blob ? cache.pager().stored(array.shape, upload()).hold()

@@ -96,8 +96,8 @@ bool Handing::take(const HandedRange& range) {
     if (launch_.blocks().reads_itself(key)) continue;
     workspace::Uploader& store = launch_.host().cache.uploader();
     launch_.shared_sweep().add_handed(
-        key, name.blob ? launch_.pager().stored(array->shape, std::make_shared<workspace::Upload>(
-                                                                  store, *name.blob, std::nullopt))
+        key, name.blob ? launch_.pager().stored(
+                             array->shape, std::make_shared<workspace::Upload>(store, *name.blob))
                        : workspace::Page());
   }
   if (!launch_.pieces()->take_blocks(range.blocks)) return false;

@@ -110,6 +110,7 @@ Outcome Launch::outcome() {
     for (ambient::UsedFile& file : read_log_.files()->after(0))
       reported.files.insert(std::move(file));
     if (sweeps_) add_to(reported.read, sweeps_->read());
+    if (sweeps_) reported.iterations += sweeps_->take_count_swept();
     all = reported;
     const std::uint64_t mark = work_mark();
     is_concluded = !runs_bodies() || is_over() || std::exchange(concluded_at_, mark) == mark;

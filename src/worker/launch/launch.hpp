@@ -6,6 +6,7 @@
 #include <atomic>
 #include <memory>
 
+#include "worker/failed_check.hpp"
 #include "worker/launch/courier.hpp"
 #include "worker/launch/exchange.hpp"
 #include "worker/launch/handing.hpp"
@@ -63,8 +64,9 @@ class Launch final : public LaunchState, public std::enable_shared_from_this<Lau
   void call(NodeId node, const Message& message,
             std::function<void(typename Message::Reply, Duration)> done) {
     send({net::request({node, host().self.program}, message), kIsPure<Message>,
-          [done = std::move(done)](Buffer bytes, Duration taken) {
+          [is_answer = check_for(message), done = std::move(done)](Buffer bytes, Duration taken) {
             auto reply = net::parse<typename Message::Reply>(std::move(bytes));
+            if (reply.ok() && !is_answer(*reply)) return reply_of_wrong_size();
             if (reply.ok()) done(std::move(*reply), taken);
             return reply.status();
           }});
@@ -96,6 +98,15 @@ class Launch final : public LaunchState, public std::enable_shared_from_this<Lau
   std::optional<double> progress() const;
 
  private:
+  template <class Message>
+  auto check_for(const Message& request) const {
+    using Reply = typename Message::Reply;
+    if constexpr (requires(Reply reply) { answers(reply, request, workspace()); }) {
+      return [this, request](const Reply& reply) { return answers(reply, request, workspace()); };
+    } else {
+      return [](const Reply&) { return true; };
+    }
+  }
   void on_rest() override;
   void on_end() override;
   void move_homes(const StandIn& stand_in);

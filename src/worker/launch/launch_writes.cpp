@@ -70,7 +70,8 @@ Result<workspace::DenseWrites> LaunchWrites::own_terms(const BlockKey& key) {
   return launch_.or_give_up<workspace::DenseWrites>(found.ok() ? (*found)->open() : found.status());
 }
 
-Status LaunchWrites::keep(workspace::BlockWrites writes) {
+Status LaunchWrites::keep(workspace::BlockWrites writes, std::uint64_t sent) {
+  note_arrival(sent);
   written_slots_ |= mark_of(writes.slot);
   if (!writes.assignments.empty()) {
     const std::lock_guard lock(mutex_);

@@ -32,8 +32,11 @@ class LaunchWrites {
   Result<workspace::DenseWrites> dense_writes(const workspace::BlockKey& key);
   // Like dense_writes(), for the terms that iterations add to their own elements.
   Result<workspace::DenseWrites> own_terms(const workspace::BlockKey& key);
-  // Takes other writes to a block of this home. It too may wait.
-  Status keep(workspace::BlockWrites writes);
+  // Takes other writes to a block of this home, which their sender has counted as `sent`. It too
+  // may wait.
+  Status keep(workspace::BlockWrites writes, std::uint64_t sent = 1);
+  // For those that were sent, and have been put in dense_writes().
+  void note_arrival(std::uint64_t sent) { slices_.note_arrival(sent); }
   // Whether it would not just now, so that the loop's thread may call it.
   bool keeps_at_once(const workspace::BlockKey& key) { return slices_.takes_at_once(key); }
 

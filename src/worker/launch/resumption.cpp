@@ -127,7 +127,7 @@ bool Resumption::note_finished(const FinishedIterations& news) {
 std::uint32_t Resumption::count_sweeps(std::uint32_t quiet_times) {
   if (!resumes() || quiet_times == 0) return quiet_times;
   if (const std::lock_guard lock(mutex_); is_held_.exchange(false)) {
-    launch_.report({.traffic = {.iterations_resumed = resumed_}});
+    launch_.report({.iterations = resumed_, .traffic = {.iterations_resumed = resumed_}});
     launch_.add_work();
   }
   return quiet_times - 1;

@@ -275,6 +275,8 @@ Sweeps::Result Sweeps::sweep(const Tile& tile, MathError& latest) {
   Job& job = const_cast<Job&>(static_cast<const Job&>(tile));
   const Result result = sweep_held(job, latest);
   note_inputs_used(job);
+  // A borrowed tile counts once its home has adopted it.
+  if (result == Result::kSwept && !job.borrowed) swept_ += size_of(job);
   return result;
 }
 

@@ -52,6 +52,7 @@ class Sweeps {
   // The elements of the tiles that its threads have taken, and of those that they have yet to.
   Index started() const { return started_; }
   Index left() const { return left_; }
+  Index take_count_swept() { return swept_.exchange(0); }  // Of its own tiles, since the last time.
 
   const stencil_form::Pass& pass() const { return pass_; }
   // Every block that the pass depends on.
@@ -100,6 +101,7 @@ class Sweeps {
   std::atomic<std::size_t> open_ = 0;  // Tiles that wait, loans and searches.
   std::atomic<Index> started_ = 0;
   std::atomic<Index> left_ = 0;
+  std::atomic<Index> swept_ = 0;
 
   std::mutex mutex_;
   std::set<std::thread::id> threads_;  // That sweep.

@@ -1,7 +1,5 @@
 #include "worker/launch/tile_loans.hpp"
 
-#include <ranges>
-
 #include "worker/launch/halos.hpp"
 #include "worker/launch/launch.hpp"
 
@@ -81,9 +79,9 @@ void BorrowedRun::start_uploads() {
       --encoding_;
       host.encoders.give_back(shape, encoder);
       if (!encoded->ok()) return note_uploaded(key, encoded->status());
-      const storage::BlobKey name =
-          launch->workspace().name_upload(key, transaction_, host.self.node);
-      host.store.upload(name.group, name.id, std::move(**encoded), storage::Sequel::kNone,
+      const workspace::StoredBlob name{
+          launch->workspace().name_upload(key, transaction_, host.self.node), (*encoded)->checksum};
+      host.store.upload(name.key.group, name.key.id, std::move(**encoded), storage::Sequel::kNone,
                         [this, launch, key, name](const Result<Nothing>& stored) {
                           stored.ok() ? note_uploaded(key, name)
                                       : note_uploaded(key, stored.status());
@@ -93,13 +91,10 @@ void BorrowedRun::start_uploads() {
   }
 }
 
-void BorrowedRun::note_uploaded(const BlockKey& key, const Result<storage::BlobKey>& blob) {
+void BorrowedRun::note_uploaded(const BlockKey& key, const Result<workspace::StoredBlob>& blob) {
   bytes_uploading_ -= launch_.array(key.first).shape.bytes() + store::kBytesOfUploadState;
   blob.ok() ? void(blobs_.emplace(key, *blob)) : end({});
-  if (blobs_.size() == blocks_) {
-    const auto names = std::views::values(blobs_);
-    end({names.begin(), names.end()});
-  }
+  if (blobs_.size() == blocks_) end(blobs_);
   start_uploads();
 }
 
@@ -192,22 +187,26 @@ void TileLoans::adopt(Tiles run, const CollectTiles::Reply& blobs) {
     sweeps_.fetch_halos();
     return sweeps_.close_one();
   }
+  const auto is_for = [this](const BlockKey& key, const auto& given) {
+    const auto& [group, id] = given.second.key;
+    return key == given.first && id.call == transaction_ &&
+           group == launch_.array(key.first).layout.group_of(key.second);
+  };
+  if (!std::ranges::equal(blocks_of(run), blobs, is_for))
+    return launch_.give_up(failed_check("a worker gave back other blocks than it had borrowed"));
   launch_.host().loop.offload(
-      [this, launch = launch_.shared_from_this(), keys = blocks_of(run), blobs] {
-        TARN_CHECK(keys.size() == blobs.size());
-        for (std::size_t k = 0; k < keys.size() && !launch->is_over(); ++k) {
-          const workspace::OpenArray& array = launch->array(keys[k].first);
-          TARN_CHECK(blobs[k].group == array.layout.group_of(keys[k].second) &&
-                     blobs[k].id.call == transaction_);
-          const auto draft = launch->writes().draft(keys[k]);
+      [launch = launch_.shared_from_this(), blobs] {
+        for (const auto& [key, blob] : blobs) {
+          if (launch->is_over()) return;
+          const auto draft = launch->writes().draft(key);
           if (!draft.ok()) return;
           (*draft)->adopt(launch->pager().stored(
-              array.shape, std::make_shared<workspace::Upload>(launch->host().cache.uploader(),
-                                                               blobs[k], std::nullopt)));
+              launch->array(key.first).shape,
+              std::make_shared<workspace::Upload>(launch->host().cache.uploader(), blob)));
         }
       },
-      [this, launch = launch_.shared_from_this(), run] {
-        launch->report({.traffic = {.iterations_lent = static_cast<std::uint64_t>(size_of(run))}});
+      [this, launch = launch_.shared_from_this(), size = static_cast<std::uint64_t>(size_of(run))] {
+        launch->report({.iterations = size, .traffic = {.iterations_lent = size}});
         sweeps_.close_one();
       });
 }

@@ -33,7 +33,7 @@ class BorrowedRun : public std::enable_shared_from_this<BorrowedRun> {
 
  private:
   void start_uploads();
-  void note_uploaded(const workspace::BlockKey& key, const Result<storage::BlobKey>& blob);
+  void note_uploaded(const workspace::BlockKey& key, const Result<workspace::StoredBlob>& blob);
 
   Launch& launch_;
   const CallId transaction_;
@@ -41,7 +41,7 @@ class BorrowedRun : public std::enable_shared_from_this<BorrowedRun> {
   std::deque<workspace::BlockKey> finished_;
   std::size_t bytes_uploading_ = 0;  // Before they were encoded.
   std::uint32_t encoding_ = 0;
-  std::map<workspace::BlockKey, storage::BlobKey> blobs_;
+  CollectTiles::Reply blobs_;
   std::optional<CollectTiles::Reply> result_;
   std::vector<Done<CollectTiles::Reply>> askers_;
 

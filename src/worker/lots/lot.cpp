@@ -109,7 +109,14 @@ void Lot::upload() {
     if (!saved.ok()) return end(saved.status());
     // Blocks that rest on their old contents, or are patches, are not the same wherever they run.
     receipt_.is_unfit = !saved->depends_on.empty() || pages_.size() != uploads_.size();
-    for (auto& [blob, page] : pages_) inputs_->pages().add(blob, std::move(page));
+    for (auto& [blob, page] : pages_) {
+      const std::shared_ptr<workspace::Upload> upload = page.sent_upload();
+      const auto stored = upload ? upload->stored_as() : std::nullopt;
+      if (stored && stored->checksum &&
+          receipt_.checksums.size() < workspace::Layer::kMostChecksums)
+        receipt_.checksums[stored->key.id.number] = *stored->checksum;
+      inputs_->pages().add(blob, std::move(page));
+    }
     end({});
   };
   save_step(service_.host(), service_.workspaces().open(id_)->workspace, request,

@@ -2,6 +2,7 @@
 
 #include "base/await.hpp"
 #include "history/use.hpp"
+#include "worker/failed_check.hpp"
 #include "worker/protocol/reads.hpp"
 
 namespace tarn::worker {
@@ -20,12 +21,12 @@ Result<Buffer> take_from(workspace::BlockSource&& source, const BlockKey& key, b
 
 Page LayerPages::accepted(const Layer& layer, const workspace::OpenArray& array,
                           BlockNumber block) {
-  const storage::BlobKey blob = layer.accepted_blob_of(array, block);
+  const workspace::StoredBlob blob = layer.accepted_blob_of(array, block);
   const std::lock_guard lock(mutex_);
-  Page& page = pages_[blob.id];
+  Page& page = pages_[blob.key.id];
   if (page.empty()) {
-    page = cache_.pager().stored(
-        array.shape, std::make_shared<workspace::Upload>(cache_.uploader(), blob, std::nullopt));
+    page = cache_.pager().stored(array.shape,
+                                 std::make_shared<workspace::Upload>(cache_.uploader(), blob));
   }
   return page;
 }
@@ -100,7 +101,7 @@ Result<Buffer> LotInputs::copy_from_home(const BlockKey& key, bool at_once) {
   });
   if (!reply.ok()) return reply.status();
   if (reply->contents.empty()) return workspace::zero_block(size);
-  TARN_CHECK(reply->contents.size() == size);
+  if (reply->contents.size() != size) return reply_of_wrong_size();
   const workspace::Pager::Fresh fresh = pager.adopt(reply->contents);
   lock.lock();
   copies_[key] = fresh.page.loose();

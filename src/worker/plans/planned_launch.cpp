@@ -56,9 +56,6 @@ PlannedLaunch::PlannedLaunch(Launch& launch, std::shared_ptr<LoopPlan> plan)
 
 void PlannedLaunch::take_halos(NodeId neighbour, std::vector<Buffer> reply) {
   const std::vector<std::uint32_t>& numbers = supply_->neighbours.at(neighbour).halos;
-  const auto bytes_of = [this](std::uint32_t number) { return supply_->halos[number].bytes; };
-  if (!std::ranges::equal(reply, numbers, {}, &Buffer::size, bytes_of))
-    return launch_.give_up(fault(Code::kInvalid, "a worker has sent halos of the wrong size"));
   Outcome fetched;
   for (std::size_t k = 0; k < numbers.size(); ++k) {
     const workspace::OpenArray& array = launch_.array(supply_->halos[numbers[k]].slot);

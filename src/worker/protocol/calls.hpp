@@ -49,4 +49,11 @@ struct RunCalls {
   };
 };
 
+inline bool answers(const RunCalls::Reply& reply, const RunCalls& request,
+                    const workspace::Snapshot& /*arrays*/) {
+  const auto is_within = [&](std::uint32_t offset) { return offset < reply.records.size(); };
+  return reply.given_up ||
+         (reply.offsets.size() == request.count && std::ranges::all_of(reply.offsets, is_within));
+}
+
 }  // namespace tarn::worker

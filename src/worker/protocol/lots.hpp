@@ -42,7 +42,8 @@ struct Receipt {
   bool is_unfit = false;      // The loop has done what no lot may.
   std::uint64_t blocks = 0;   // Of the loop's layout.
   std::vector<Slot> written;  // In order. It has overwritten those blocks of each, and no others.
-  TARN_FIELDS(outcome, is_unfit, blocks, written)
+  decltype(workspace::Layer::checksums) checksums;
+  TARN_FIELDS(outcome, is_unfit, blocks, written, checksums)
 };
 
 struct RunLot {

@@ -4,7 +4,7 @@
 #include "net/traffic.hpp"
 #include "worker/job.hpp"
 #include "worker/protocol/launch_ref.hpp"
-#include "worker/workspace/array.hpp"
+#include "worker/workspace/snapshot.hpp"
 
 namespace tarn::worker {
 
@@ -99,6 +99,13 @@ struct FetchHalo : FetchBlock {
 };
 static_assert(net::kind_of(FetchBlock::kMethod) == net::TrafficKind::kBlockCopies &&
               net::kind_of(FetchHalo::kMethod) == net::TrafficKind::kHalos);
+
+// Whether the reply has just the parts and sizes that were asked for.
+bool answers(const Gather::Reply& reply, const Gather& request, const workspace::Snapshot& arrays);
+bool answers(const FetchParts::Reply& reply, const FetchParts& request,
+             const workspace::Snapshot& arrays);
+bool answers(const FetchBlock::Reply& reply, const FetchBlock& request,
+             const workspace::Snapshot& arrays);
 
 // The same number on every worker.
 inline std::uint64_t key_of(const workspace::OpenArray& array, BlockNumber block) {

@@ -27,7 +27,8 @@ struct SaveStep {
     std::map<GroupId, store::Staged> staged;
     blocks::BlockSets depends_on;
     std::vector<history::Part> parts;
-    TARN_FIELDS(staged, depends_on, parts)
+    std::uint64_t writes_arrived = 0;  // As Outcome::writes_sent counts them.
+    TARN_FIELDS(staged, depends_on, parts, writes_arrived)
   };
 };
 

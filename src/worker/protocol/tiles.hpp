@@ -36,15 +36,15 @@ struct BorrowTiles {
   };
 };
 
-// The home asks this of the borrower. It gives the durable blobs of those blocks, in order of array
-// and block; or none, and then the home sweeps them after all.
+// The home asks this of the borrower. It gives the durable blobs of those blocks; or none, and then
+// the home sweeps them after all.
 struct CollectTiles {
   static constexpr net::Method kMethod = 682;
   static constexpr net::Lane kLane = net::Lane::kControl;
   LaunchRef launch;
   std::uint32_t number = 0;
   TARN_FIELDS(launch, number)
-  using Reply = std::vector<storage::BlobKey>;
+  using Reply = std::map<workspace::BlockKey, workspace::StoredBlob>;
 };
 
 }  // namespace tarn::worker

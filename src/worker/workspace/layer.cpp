@@ -39,6 +39,12 @@ storage::BlobKey Layer::blob_of(const OpenArray& array, BlockNumber block,
                             std::uint64_t{array.spec.slot} << 32 | block}};
 }
 
+StoredBlob Layer::accepted_blob_of(const OpenArray& array, BlockNumber block) const {
+  const storage::BlobKey key = blob_of(array, block, tries[cut.lot_of(array.layout, block)]);
+  const auto found = checksums.find(key.id.number);
+  return {key, found != checksums.end() ? std::optional(found->second) : std::nullopt};
+}
+
 bool Layer::has_named(const BlobId& blob) const {
   return blob.call == transaction && blob.number >> kLayerShift == top_byte_of(*this);
 }

@@ -29,6 +29,10 @@ class SliceWrites {
   // Any others. Their sender may have heard of a stand-in before the stand-in has, so it is the
   // save that checks that they are at home.
   Status add(BlockWrites writes) { return workspace_.add_writes(std::move(writes), turn_, save_); }
+  void note_arrival(std::uint64_t sent) {
+    const std::lock_guard lock(workspace_.mutex_);
+    workspace_.arrivals_[turn_.step] += sent;
+  }
   // Whether add() would neither wait nor take long just now, so that the loop's thread may call it.
   bool takes_at_once(const BlockKey& key) {
     return workspace_.takes_writes_at_once(key, turn_.launch);

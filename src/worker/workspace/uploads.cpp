@@ -61,9 +61,9 @@ void Upload::on_answered(bool is_durable) {
   uploader_.answered_.notify_all();
 }
 
-std::optional<storage::BlobKey> Upload::stored_as() const {
+std::optional<StoredBlob> Upload::stored_as() const {
   const std::lock_guard lock(uploader_.mutex_);
-  return is_sent_ && undurable_.empty() ? std::optional(key_) : std::nullopt;
+  return is_sent_ && undurable_.empty() ? std::optional(StoredBlob{key_, checksum_}) : std::nullopt;
 }
 
 bool Upload::is_durable() {

@@ -11,6 +11,13 @@ namespace tarn::workspace {
 
 class Upload;
 
+// A blob that its maker has made durable. Reading it fails if the name has other bytes.
+struct StoredBlob {
+  storage::BlobKey key;
+  std::optional<std::uint64_t> checksum;  // Only a large layer's may lack it.
+  TARN_FIELDS(key, checksum)
+};
+
 // A worker's way to the store for blocks that are not yet saved. Any thread may call it.
 class Uploader {
  public:
@@ -39,16 +46,16 @@ class Upload : public std::enable_shared_from_this<Upload> {
   // It is yet to be sent.
   Upload(Uploader& uploader, const storage::BlobKey& key) : uploader_(uploader), key_(key) {}
   // Somebody else has made it durable.
-  Upload(Uploader& uploader, const storage::BlobKey& key, std::optional<std::uint64_t> checksum)
-      : uploader_(uploader), key_(key), checksum_(checksum), is_sent_(true) {}
+  Upload(Uploader& uploader, const StoredBlob& blob)
+      : uploader_(uploader), key_(blob.key), checksum_(blob.checksum), is_sent_(true) {}
   Upload(const Upload&) = delete;
   ~Upload();
 
   Uploader& uploader() const { return uploader_; }
   const BlobId& id() const { return key_.id; }
   bool is_sent() const { return is_sent_; }
-  // Its name, if any worker can now read it from the store.
-  std::optional<storage::BlobKey> stored_as() const;
+  // Empty unless any worker can now read it from the store.
+  std::optional<StoredBlob> stored_as() const;
 
   // Once, before the rest are called. The bytes stay in memory unless and until they are durable.
   void send(Buffer encoded, std::size_t window);

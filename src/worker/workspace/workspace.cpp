@@ -114,7 +114,7 @@ std::optional<StoredVersion> Workspace::find_stored(const BlockKey& key, std::ui
     return std::nullopt;
   if (held->contents.empty()) return StoredVersion{};
   const std::shared_ptr<Upload> upload = held->contents.sent_upload();
-  const std::optional<storage::BlobKey> blob = upload ? upload->stored_as() : std::nullopt;
+  const std::optional<StoredBlob> blob = upload ? upload->stored_as() : std::nullopt;
   return blob ? std::optional(StoredVersion{blob}) : std::nullopt;
 }
 
@@ -207,6 +207,12 @@ std::vector<BlockKey> Workspace::written_in(std::uint32_t step) {
   written_.erase(step);
   lock.unlock();
   return sorted(keys);
+}
+
+std::uint64_t Workspace::arrivals_in(std::uint32_t step) {
+  const std::lock_guard lock(mutex_);
+  const auto found = arrivals_.extract(step);
+  return found ? found.mapped() : 0;
 }
 
 Result<Edit> Workspace::take_change(const BlockKey& key, std::uint32_t step, std::uint32_t launch,

@@ -40,7 +40,7 @@ struct ExpectedSave {
 
 // Where the store has a version of a block: in this blob, or else in the snapshot.
 struct StoredVersion {
-  std::optional<storage::BlobKey> blob;
+  std::optional<StoredBlob> blob;
   TARN_FIELDS(blob)
 };
 
@@ -75,7 +75,9 @@ class Workspace : public Snapshot {
   // Of a transient array. No launch may use those blocks again.
   void free_blocks(Slot slot, const std::function<bool(BlockNumber)>& is_dead);
 
+  // Each of these two is given once. The second counts the writes that were sent here.
   std::vector<BlockKey> written_in(std::uint32_t step);
+  std::uint64_t arrivals_in(std::uint32_t step);
   // What a step, whose launches all come before `launch`, did to a block: all of it or an overlay,
   // not both. It is given once. The cache notes that the block will have `stamp` if its transaction
   // commits.
@@ -192,6 +194,7 @@ class Workspace : public Snapshot {
   std::mutex mutex_;
   absl::node_hash_map<BlockKey, Block> blocks_;
   std::map<std::uint32_t, absl::flat_hash_set<BlockKey>> written_;  // By step.
+  std::map<std::uint32_t, std::uint64_t> arrivals_;                 // By step.
   absl::flat_hash_set<BlockKey> listed_;    // Blocks that may have lists to pack.
   absl::flat_hash_set<BlockKey> packed_;    // Blocks that may have packed lists.
   absl::flat_hash_set<BlockKey> overlaid_;  // Likewise for overlays.
