@@ -3,10 +3,11 @@
 #include <algorithm>
 #include <vector>
 
+#include "base/thresholds.hpp"
+
 namespace tarn::placement {
 namespace {
 
-constexpr std::int64_t kFewestShipped = 1024;
 constexpr std::size_t kFewestMisses = 4;
 // A shipped iteration runs twice as far as its miss. One that takes longer is suspended instead.
 constexpr double kLongestRerunNs = 3000;
@@ -30,7 +31,8 @@ bool is_scattered(std::span<const std::uint32_t> missed, std::uint64_t blocks) {
 }  // namespace
 
 bool is_worth_probing(std::int64_t iterations_left, bool is_on_disk) {
-  return iterations_left >= (is_on_disk ? kProbedIterations : kFewestShipped);
+  return iterations_left >=
+         (is_on_disk ? kProbedIterations : threshold(Threshold::kFewestShippedIterations));
 }
 
 Movement choose_movement(const Probe& probe, const Links& links) {

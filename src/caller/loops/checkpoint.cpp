@@ -1,11 +1,11 @@
 #include "caller/loops/checkpoint.hpp"
 
+#include "base/thresholds.hpp"
 #include "caller/loops/transfers.hpp"
 
 namespace tarn::loops {
 namespace {
 
-constexpr Duration kLeastCheckpointStake = std::chrono::milliseconds(200);
 constexpr std::uint64_t kStakeNsPerByte = 50;  // A quarter of it, at 80 MB/s.
 
 bool has_block(const blocks::BlockSets& sets, ArrayId array, BlockNumber block) {
@@ -17,7 +17,7 @@ bool has_block(const blocks::BlockSets& sets, ArrayId array, BlockNumber block) 
 
 worker::Outcome take_checkpoint(WorkerGroup& workers, const worker::ArrayEffects& effects,
                                 Duration stake, std::optional<Operation::Writes>& puts) {
-  if (stake < kLeastCheckpointStake) return {};
+  if (stake.count() < threshold(Threshold::kNsBeforeCheckpoint)) return {};
   std::uint64_t room = std::min<std::uint64_t>(stake.count() / kStakeNsPerByte,
                                                workers.program().most_kept_bytes() / 8);
   std::map<Slot, Boxes> written;

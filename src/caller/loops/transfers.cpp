@@ -1,5 +1,6 @@
 #include "caller/loops/transfers.hpp"
 
+#include "base/thresholds.hpp"
 #include "caller/loops/sums.hpp"
 #include "worker/protocol/writes.hpp"
 
@@ -10,7 +11,6 @@ using worker::Outcome;
 
 constexpr std::size_t kBytesPerRound = std::size_t{64}
                                        << 20;  // Of blocks read or written by the caller.
-constexpr std::size_t kMostBoxesInRound = 4096;
 constexpr std::size_t kBlockBytesPerRead = std::size_t{2} << 20;  // One thread decodes them.
 
 // To the latest launch, which has been `sent` that many messages.
@@ -74,7 +74,9 @@ Outcome fetch_boxes(WorkerGroup& workers, Slot slot, const Boxes& boxes, const T
   for (std::span rest(boxes); !rest.empty() && outcome.status.ok();) {
     std::size_t count = 0;
     for (std::size_t bytes = 0;
-         count < std::min(rest.size(), kMostBoxesInRound) && bytes < kBytesPerRound; ++count) {
+         count < std::min<std::size_t>(rest.size(), threshold(Threshold::kBoxesInRound)) &&
+         bytes < kBytesPerRound;
+         ++count) {
       bytes += bytes_in(rest[count]);
       outcome.read[array->spec.id].add(rest[count].block);
     }

@@ -111,6 +111,7 @@ OpenPiece& Cursor::open(const Piece& piece) {
   opened.piece = piece;
   if (opened.results.size() < piece.iterations.count * value_size_)
     opened.results = space_for_values(launch_.kernel(), piece.iterations.count);
+  workspace::poison_in_tests(opened.results.bytes().first(piece.iterations.count * value_size_));
   piece_bytes_ = std::max({piece_bytes_, opened.results.size(), sizeof(std::max_align_t)});
   return opened;
 }

@@ -1,6 +1,7 @@
 #include "worker/execute/iteration_writes.hpp"
 
 #include "base/exact/modes.hpp"
+#include "base/thresholds.hpp"
 #include "worker/execute/batch_places.hpp"
 #include "worker/execute/thread_scheduler.hpp"
 
@@ -12,8 +13,6 @@ using detail::Write;
 using layout::Place;
 using Kind = FiberState::Kind;
 
-constexpr std::size_t kLoggedWrites = 512;
-constexpr std::size_t kMostSetAside = 4096;  // More are merged by element, to bound their memory.
 constexpr std::size_t kMostPooledBytes = 1024;  // For each of many iterations.
 
 // Of any write but one to a run.
@@ -132,9 +131,10 @@ bool IterationWrites::log(const workspace::OpenArray& array, Place place, Write:
                           Bits bits) {
   detail::WriteLog& log = context.log;
   if (fiber_.kind >= Kind::kFold) return false;
-  if (log.own >= kLoggedWrites / 2) set_aside();
+  const auto size = static_cast<std::size_t>(threshold(Threshold::kLoggedWrites));
+  if (log.own >= size / 2) set_aside();
   if (log_.empty()) {
-    log_.resize(kLoggedWrites);
+    log_.resize(size);
     open_log();
   }
   if (log.next == log.end) drain_log();
@@ -214,7 +214,9 @@ void IterationWrites::pass_on(std::span<const Write> logged) {
 void IterationWrites::set_aside() {
   detail::WriteLog& log = context.log;
   std::vector<Write>& aside = held_writes().set_aside;
-  if (aside.size() + log.own > kMostSetAside) return take_back();
+  // More are merged by element, to bound their memory.
+  if (std::cmp_greater(aside.size() + log.own, threshold(Threshold::kWritesSetAside)))
+    return take_back();
   aside.insert(aside.end(), log.next - log.own, log.next);
   log.next -= std::exchange(log.own, 0);
 }

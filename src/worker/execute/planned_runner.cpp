@@ -178,6 +178,7 @@ bool PlannedRunner::run_piece(const Supply::Supplied& supplied) {
     const InRuntime in_runtime;
     values_ = space_for_values(launch_.kernel(), piece_->iterations.count);
   }
+  workspace::poison_in_tests(values_.bytes());
   if (!open_targets(plan) || !locate_sources(supplied)) return false;
   const PiecePlan::Read* reads = plan.reads.data();
   const std::uint32_t* writes = plan.writes.data();

@@ -2,13 +2,13 @@
 
 #include <future>
 
+#include "base/thresholds.hpp"
 #include "history/use.hpp"
 #include "worker/execute/thread_scheduler.hpp"
 
 namespace tarn::worker {
 namespace {
 
-constexpr std::size_t kBatchReads = 1024;
 // A block's reads so far are projected over the rest of the loop, but by no more than this factor.
 constexpr double kMostProjection = 8;
 // Once this share of the blocks that an array has missed have earned a copy, the rest probably
@@ -156,7 +156,7 @@ Bits Reads::await(ReadBatch& batch, layout::Place place) {
   batch.addresses.push_back(address_of(place));
   ++awaited_;
   last_route_->spent_ns += miss_ns_ / 2;  // Suspending costs more.
-  if (batch.addresses.size() == kBatchReads) full_ = &batch;
+  if (std::ssize(batch.addresses) == threshold(Threshold::kReadsInBatch)) full_ = &batch;
   const auto* value = static_cast<const std::byte*>(thread_.fibers().suspend(batch.fibers));
   return detail::unpack<Bits>(value);
 }

@@ -1,6 +1,7 @@
 #include "worker/execute/scout.hpp"
 
 #include "base/os/cpu_time.hpp"
+#include "base/thresholds.hpp"
 #include "worker/execute/thread_scheduler.hpp"
 
 namespace tarn::worker {
@@ -10,7 +11,6 @@ using exchange::RecordType;
 using Purpose = RecordRunner::Listing::Purpose;
 using PolicyKind = placement::Policy::Kind;
 
-constexpr Index kFirstBackoff = 1024;
 constexpr Index kBackoffGrowth = 4;
 constexpr Index kListedPerShipped = 16;  // Any more, and scouting slows the loop.
 constexpr Index kFewestScouted = 4096;
@@ -59,7 +59,8 @@ void Scout::note_miss(const View& view, BlockNumber block, bool calls) {
 
 void Scout::back_off(Slot slot) {
   ProbeBackoff& backoff = backoffs_[slot];
-  backoff.interval = std::max(kFirstBackoff, backoff.interval * kBackoffGrowth);
+  backoff.interval =
+      std::max(threshold(Threshold::kIterationsBetweenProbes), backoff.interval * kBackoffGrowth);
   backoff.due = thread_.cursor().started() + backoff.interval;
 }
 

@@ -1,12 +1,12 @@
 #include "worker/execute/sealer.hpp"
 
+#include "base/thresholds.hpp"
 #include "worker/execute/thread_scheduler.hpp"
 #include "worker/leftovers.hpp"
 
 namespace tarn::worker {
 namespace {
 
-constexpr std::size_t kWordsInEntry = 1024;
 // A loss costs each survivor at most an interval, and a seal flushes its writes to every home.
 constexpr double kAgePerInterval = 32;
 constexpr double kIntervalPerWait = 30;  // For its iterations to end, and its writes to leave.
@@ -29,7 +29,7 @@ Sealer::Sealer(ThreadScheduler& thread)
 
 void Sealer::note_finished(std::span<const std::uint64_t> words) {
   words_.insert(words_.end(), words.begin(), words.end());
-  if (words_.size() >= kWordsInEntry) flush_words();
+  if (std::ssize(words_) >= threshold(Threshold::kWordsInTapeEntry)) flush_words();
 }
 
 void Sealer::flush_words() {

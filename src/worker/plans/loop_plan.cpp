@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include "base/thresholds.hpp"
 #include "worker/launch/launch.hpp"
 
 namespace tarn::worker {
@@ -10,12 +11,10 @@ namespace {
 // A loop is inspected once its launches have wasted as much as that will, or there have been many.
 // Only a few launches may decide so, or each worker would pick another, and all would wait in each.
 constexpr std::array kDecidingLaunches{3, 6, 12};
-constexpr int kManyLaunches = 24;
 constexpr double kInspectionNs = 40;  // For an iteration.
 constexpr double kPlannedNs = 2;      // About what one costs even with a plan.
 // Longer iterations would gain little, and need small pieces to be shared out evenly.
 constexpr double kLongestPlannedNs = 4000;
-constexpr Index kFewestPlannedIterations = 512;
 constexpr std::size_t kSpareRefusals = 4;
 constexpr std::size_t kShareForPlans = 32;  // Of the worker's memory.
 constexpr std::size_t kMostPlanBytes = std::size_t{256} << 20;
@@ -28,7 +27,7 @@ bool may_have_plan(const Launch& launch) {
          !launch.is_paging() && !launch.has_failed() && !job.is_rehearsal &&
          job.ambient.is_as_new() && detail::vector_level() > 0 &&
          !launch.pieces()->layout().is_cyclic() && !launch.pieces()->follows_sweep() &&
-         launch.pieces()->left() >= kFewestPlannedIterations;
+         launch.pieces()->left() >= threshold(Threshold::kFewestPlannedIterations);
 }
 
 LoopPlan::Setting setting_of(const Launch& launch) {
@@ -83,11 +82,12 @@ LoopPlan::Age LoopPlan::note_launch() {
   const double iteration_ns = cpu_ns_ / std::max(iterations_, 1.0);
   const double wasted_ns = iteration_ns - kPlannedNs;
   const bool decides = std::ranges::binary_search(kDecidingLaunches, launches_);
-  const bool is_due =
-      launches_ == kManyLaunches || (decides && launches_ * wasted_ns > kInspectionNs);
+  const bool are_many = launches_ >= threshold(Threshold::kLaunchesBeforePlan);
+  const bool is_due = are_many || (decides && launches_ * wasted_ns > kInspectionNs);
   if (is_due && wasted_ns > 0 && iteration_ns < kLongestPlannedNs) age_ = Age::kGrown;
   // The first launches may have been slow for want of their blocks.
-  if (launches_++ == kManyLaunches) launches_ = 1, cpu_ns_ = iterations_ = 0;
+  ++launches_;
+  if (are_many) launches_ = 1, cpu_ns_ = iterations_ = 0;
   return age_;
 }
 

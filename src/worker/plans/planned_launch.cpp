@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "base/thresholds.hpp"
 #include "worker/launch/launch.hpp"
 
 namespace tarn::worker {
@@ -9,15 +10,16 @@ namespace {
 
 // It must seldom change, as other pieces need other plans.
 Index iterations_in_planned_piece(const Launch& launch) {
-  constexpr Index kFewest = 256, kMost = 8192, kPiecesPerThread = 4;
+  constexpr Index kFewest = 256, kPiecesPerThread = 4;
+  const Index most = threshold(Threshold::kIterationsInPlannedPiece);
   constexpr Index kMostValueBytes = 1 << 17;
   const Index even = launch.threads() == 1
-                         ? kMost
+                         ? most
                          : launch.pieces()->left() / (kPiecesPerThread * launch.threads());
   const Index fitting =
       kMostValueBytes / std::max<Index>(static_cast<Index>(launch.kernel().value_size), 1);
   return static_cast<Index>(
-      std::bit_floor<std::uint64_t>(std::clamp(std::min(even, fitting), kFewest, kMost)));
+      std::bit_floor<std::uint64_t>(std::min(std::max(std::min(even, fitting), kFewest), most)));
 }
 
 Buffer aligned_for_elements(Buffer values) {

@@ -1,5 +1,6 @@
 #include "worker/plans/supply.hpp"
 
+#include "base/thresholds.hpp"
 #include "worker/launch/launch.hpp"
 
 namespace tarn::worker {
@@ -8,7 +9,7 @@ namespace {
 using PartKey = std::tuple<workspace::BlockKey, Point4, Point4>;
 
 std::size_t most_bytes_fetched(const Launch& launch) {
-  return std::min(launch.all_working_bytes() / 2, std::size_t{256} << 20);
+  return std::min<std::size_t>(launch.all_working_bytes() / 2, threshold(Threshold::kHaloBytes));
 }
 
 std::vector<BlockNumber> blocks_started_here(const Launch& launch) {

@@ -1,6 +1,7 @@
 // How the caller starts a launch, and takes it to its end.
 #pragma once
 
+#include "base/thresholds.hpp"
 #include "placement/tries.hpp"
 #include "worker/outcome.hpp"
 #include "worker/protocol/saves.hpp"
@@ -30,7 +31,8 @@ struct LaunchedLoop {
 
 // Until a first try has lasted this long, its workers seal nothing.
 inline Duration least_sealed(const placement::Policy& policy) {
-  return std::chrono::milliseconds(policy.kind == placement::Policy::Kind::kRandom ? 0 : 60);
+  return Duration(
+      policy.kind == placement::Policy::Kind::kRandom ? 0 : threshold(Threshold::kNsBeforeSeal));
 }
 
 // The operation will not be tried again.

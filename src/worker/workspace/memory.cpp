@@ -57,6 +57,12 @@ BlockMemory::BlockMemory(std::size_t size) : memory_(take_counted(size)), size_(
   if (kFillsMemory) std::memset(data(), 0xa5, size);
 }
 
+// By turns it gives every type of number a very large value, and a very small one.
+void poison_in_tests(std::span<std::byte> scratch) {
+  static std::atomic<unsigned> turns = 0;
+  if (kFillsMemory) std::ranges::fill(scratch, std::byte(turns++ % 2 == 0 ? 0x7e : 0xfe));
+}
+
 BlockMemory BlockMemory::holding(const Buffer& contents) {
   const std::size_t size = contents.size();
   if ((reinterpret_cast<std::uintptr_t>(contents.data()) | size) % kPageBytes != 0) {

@@ -64,4 +64,7 @@ class BlockTable {
   std::shared_ptr<void> entries_;
 };
 
+// For memory that must be written before it is read. It does nothing without TARN_FILL_MEMORY.
+void poison_in_tests(std::span<std::byte> scratch);
+
 }  // namespace tarn::workspace
