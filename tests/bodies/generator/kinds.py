@@ -112,6 +112,14 @@ def time_loop(case: Case) -> None:
     loops.repeated(case, plannable(case), (5_000, 20_000), case.dice.choice([2, 3]), 60)
 
 
+@kind(2)
+def patchy(case: Case) -> None:
+    """Plans, shipped iterations and seals meet in one loop."""
+    tables = {20_000: 1, 200_000: 1}
+    style = Style(FAR, {access.lookup: 1}, length=(1, 2), depth=0, hashed=False, tables=tables)
+    loops.patchy(case, style)
+
+
 @kind(3)
 def scattered_reads(case: Case) -> None:
     """Long loops that can be abandoned at any read."""

@@ -15,6 +15,7 @@ Sizes = tuple[int, int]
 
 TOTALS = ["sum", "sum", "sum", "nansum", "nansum", "mean", "nanmean", "nancount"]
 EXTREMES = ["min", "max", "nanmin", "nanmax"]
+LOCATED = [f"{name}loc" for name in EXTREMES]
 
 
 def domain(case: Case, sizes: Sizes, least_rank: int = 1, cyclic: bool = True) -> Layout:
@@ -99,6 +100,40 @@ def repeated(case: Case, style: Style, sizes: Sizes, loops: int = 1, times: int 
     for _ in range(loops):
         loop_over(case, style, layout)
     case.statements.append("}\n}); });")
+
+
+def patchy(case: Case, style: Style) -> None:
+    """A repeated loop. Most rows read at fixed distances, and the rest wherever `style` says."""
+    dice = case.dice
+    rows, columns = dice.randint(100, 200), dice.randint(100, 300)
+    block = (dice.choice([8, 12, 20]), dice.choice([50, 128, columns]))
+    layout = Layout((rows, columns), "block", (block[0], min(block[1], columns)))
+    band = dice.choice([8, 4 * block[0], 4 * block[0]])
+    type = dice.choice([F32, F64, F64, I64])
+    field, body = case.input(layout, type), Body(case, style, layout)
+    result = case.output(layout, type) if dice.chance(0.25) else None
+
+    def finish() -> None:
+        value = body.value(type)
+        body.add(f"{result.written_at(body.index)} += {value};" if result else f"return {value};")
+
+    with body.scope(f"if (i % {band} < {band * dice.choice([5, 6, 6, 6, 8]) // 8})"):
+        for _ in range(dice.randint(1, 3)):
+            down, along = dice.choice([0, 1, rows // 2, rows // 3]), dice.choice([0, 1, 70])
+            body.keep(field.at([f"(i + {down}) % {rows}", f"(j + {along}) % {columns}"]))
+        finish()
+    with body.scope("else"):
+        body.draw()
+        finish()
+
+    # Cases go round the reducers, so that a few have them all.
+    reducers = [*dict.fromkeys(TOTALS), *EXTREMES, *LOCATED]
+    names = [f"tarn::{name}" for name in reducers[case.seed % 4 :: 4]]
+    operator = dice.choice(names) if dice.chance(0.2) else f"std::tuple({listed(names)})"
+    loop = f'record("reduce", tarn::reduce({layout}, {operator}, {body.text()}));'
+    if result:
+        loop = f"tarn::forall({layout}, {body.text()});"
+    attempt(case, f"for (int count = 0; count < 16; ++count) {{\n{loop}\n}}")
 
 
 def stencil_text(case: Case, style: Style, sizes: Sizes, type: Type | None) -> str:

@@ -2,13 +2,15 @@
 
 import itertools
 import os
+import random
 import re
+import signal
 import subprocess
 import tempfile
 import threading
 import time
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -51,9 +53,11 @@ class Setting:
     policy: str
     cluster: str
     lots: str = ""  # As TARN_LOTS.
+    thresholds: int = 0  # As TARN_THRESHOLDS.
 
     def __str__(self) -> str:
         where = f"{self.cluster} cluster{f', lots {self.lots}' if self.lots else ''}"
+        where += f", thresholds {self.thresholds}" * (self.thresholds != 0)
         return f"{self.flags}, {self.width}-byte vectors, {self.policy}, {where}"
 
 
@@ -62,6 +66,22 @@ def settings_of_lots(flags: Sequence[str], turn: int) -> list[Setting]:
     widths = vector_widths()
     runs = [(cluster, "always") for cluster in CLUSTERS] + [("roomy", "never")]
     return [Setting(flags[0], widths[turn % len(widths)], "workers", *run) for run in runs]
+
+
+def settings_of_thresholds(flags: Sequence[str], turn: int, seeds: range) -> list[Setting]:
+    """Each seed draws other thresholds, and goes with one policy and cluster."""
+    widths = vector_widths()[1:] or vector_widths()  # The narrowest have no plans or stages.
+    policies = ["workers", "random", "adaptive", "workers", "ship", "0.3"]
+    return [
+        Setting(
+            flags[0],
+            widths[turn % len(widths)],
+            policies[seed % len(policies)],
+            "cramped" if seed % 7 == 0 else "roomy",
+            thresholds=seed,
+        )
+        for seed in seeds
+    ]
 
 
 def settings(flags: Sequence[str], turn: int, every: bool) -> list[Setting]:
@@ -107,12 +127,23 @@ class Runner:
         self.folder = folder
         self.paths_taken: list[str] = []
         self.slowest = (0.0, "")
+        self.kills = 0
         # Programs that shared the cramped cluster's memory would hardly get on.
         self._turns = {"roomy": threading.Semaphore(4), "cramped": threading.Semaphore(1)}
 
     def compile_main(self, width: int) -> None:
         source, made = HARNESS / "cluster/main.cpp", self.folder / f"main-{width}.o"
         build(self.tarn, "c++", "-c", source, "-o", made, "-O1", f"-DVECTOR_BYTES={width}")
+
+    def kill_workers(self, seconds: float, ended: threading.Event) -> None:
+        """Kills one of the clusters' workers about so often, until the runs have ended."""
+        while not ended.wait(random.expovariate(1 / seconds)):
+            node = int(random.choice(list(self.folder.glob("*/node-*.pid"))).read_text())
+            with suppress(OSError):  # It may have ended.
+                lists = Path(f"/proc/{node}/task").glob("*/children")
+                if workers := [int(pid) for each in lists for pid in each.read_text().split()]:
+                    os.kill(random.choice(workers), signal.SIGKILL)
+                    self.kills += 1
 
     def check(self, cases: list[Case], settings: list[Setting]) -> list[Outcome]:
         try:
@@ -166,6 +197,7 @@ class Runner:
         config = self.folder / setting.cluster / "cluster.toml"
         variables = {"TARN_CLUSTER": str(config), "TARN_POLICY": setting.policy, "TARN_REPORT": "1"}
         variables |= {"TARN_LOTS": setting.lots} if setting.lots else {}
+        variables |= {"TARN_THRESHOLDS": str(setting.thresholds)}
         with self._turns[setting.cluster]:
             began = time.monotonic()
             done = subprocess.run(
@@ -202,5 +234,6 @@ def running_clusters(tarn: Path) -> Iterator[Runner]:
     quiet = subprocess.DEVNULL
     with subprocess.Popen(janitor, stdin=subprocess.PIPE, stdout=quiet, start_new_session=True):
         for name, options in CLUSTERS.items():
-            subprocess.run([tarn, "up", "--dir", folder / name, *options], stdout=quiet, check=True)
+            up = [str(tarn), "up", "--dir", str(folder / name), *options]
+            subprocess.run(up, stdout=quiet, check=True, env=os.environ | {"TARN_FILL_MEMORY": "1"})
         yield Runner(tarn, folder)

@@ -48,6 +48,8 @@ inline constexpr Extreme<true, false, false> max;
 inline constexpr Extreme<false, true, false> nanmin;
 inline constexpr Extreme<true, true, false> nanmax;
 inline constexpr Extreme<false, false, true> minloc;
+inline constexpr Extreme<true, false, true> maxloc;
+inline constexpr Extreme<false, true, true> nanminloc;
 inline constexpr Extreme<true, true, true> nanmaxloc;
 
 inline constexpr auto sum = []<class T>(const std::vector<T>& values, const auto&) {
