@@ -79,13 +79,14 @@ void scan(Cutting cutting, int axis, const Array<T, Rank>& from, const Array<U, 
     };
     for (std::size_t k = 0; k < width; ++k) totals[k] = static_cast<U>(terms[k]);
     if (tile.first[axis] > 0) totals[0] = static_cast<U>(op(stored(-1), totals[0]));
-    for (std::size_t k = width; k < totals.size(); ++k)
+    // In place, the first loop has put that total where its term was.
+    const bool has_stored_end = is_long && totals.size() == kScanStretch;
+    for (std::size_t k = width, end = totals.size() - (has_stored_end ? 1 : 0); k < end; ++k)
       totals[k] = static_cast<U>(op(totals[k - width], static_cast<U>(terms[k])));
-    // In place, the first loop has overwritten that term.
-    if (is_long && totals.size() == kScanStretch) totals.back() = stored(kScanStretch - 1);
+    if (has_stored_end) totals.back() = stored(kScanStretch - 1);
   };
   if (is_long) {
-    return as_one_loop(cutting.verb, {from.slot(), into.slot()}, [&] {
+    return run_parts(cutting.verb, cutting.source, [&] {
       store_ends(cutting, axis, from, into, op);
       cutting.sides[axis] = kScanStretch;
       for_portions<Rank, 2>(cutting, operands, work);

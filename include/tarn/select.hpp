@@ -44,7 +44,7 @@ Index select(Cutting cutting, const Array<T, Rank>& from, const Array<U, 1>& int
              std::as_bytes(std::span(kept).first(found)));
   };
   std::vector<Index> starts;
-  as_one_loop(cutting.verb, {from.slot(), into.slot()}, [&] {
+  run_parts(cutting.verb, cutting.source, [&] {
     starts = for_portions<Rank, 1>(cutting, {read}, count);
     starts.push_back(0);
     std::exclusive_scan(starts.begin(), starts.end(), starts.begin(), Index{0});

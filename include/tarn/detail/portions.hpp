@@ -81,10 +81,8 @@ std::vector<std::byte> run_cut(const Cutting& cutting, const Kernel& kernel,
 // Copies an array, block by block, into one of the same type and extents that has other blocks.
 void copy_by_blocks(Cutting cutting, Slot from, Slot into);
 
-// Runs several loops as if they were one: from one snapshot, saved together, and again after a
-// conflict. It then locks these arrays, which must be all that they use, or none.
-void as_one_loop(const char* verb, const std::vector<Slot>& arrays,
-                 const std::function<void()>& loops);
+// Runs several loops as the parts of one. After a conflict, `parts` is called again.
+void run_parts(const char* verb, SourceLine source, const std::function<void()>& parts);
 
 // The side of tiles that go evenly into blocks of this side, if they can, and are at most `most`.
 constexpr Index side_within(Index block, Index most) {

@@ -34,7 +34,7 @@ std::vector<worker::Partial> try_until_saved(const std::string& what, loops::Pro
     if (Status status = step.flush(); !status.ok()) return status;
     Result<loops::OpenStep::Mark> mark = step.mark();
     if (!mark.ok()) return mark.status();
-    latest.emplace(what, program, step, open_step() != nullptr);
+    latest.emplace(what, program, step);
     if (needs_program) latest->stay_in_program();
     if (takes_turn) latest->take_turn();
     Status status = work(*latest);

@@ -215,6 +215,7 @@ bool LoopTry::can_change_statics_unseen() const {
 }
 
 Status LoopTry::prepare() {
+  if (is_part_ && (serial_kernel_ || has_changed_thread_)) return {Code::kRunsInCaller};
   if (!statics_ || is_prepared_) return {};
   if (has_earlier_state() && statics_->are_redundant()) {
     statics_.reset();
@@ -273,7 +274,8 @@ void LoopTry::make_statics() {
 }
 
 void LoopTry::hand_over() {
-  diagnostics::print(std::exchange(total_.output, {}), what_);
+  const diagnostics::Output output = std::exchange(total_.output, {});
+  is_part_ ? step_.step().printed.add(output) : diagnostics::print(output, what_);
   if (statics_ && prepare().ok()) make_statics();
   if (const int number = std::exchange(total_.math_error, {}).number) error_number_ = number;
   std::exchange(total_.made_time, {}).repeat();

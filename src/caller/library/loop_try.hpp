@@ -28,10 +28,8 @@ struct Task {
 
 class LoopTry {
  public:
-  // Bodies may run in the program only if `step` is one that is never run again.
-  LoopTry(const std::string& what, loops::Program& program, loops::OpenStep& step,
-          bool may_run_here)
-      : what_(what), program_(program), step_(step), may_run_here_(may_run_here) {}
+  LoopTry(const std::string& what, loops::Program& program, loops::OpenStep& step)
+      : what_(what), program_(program), step_(step) {}
   LoopTry(const LoopTry&) = delete;
   ~LoopTry();
 
@@ -77,7 +75,9 @@ class LoopTry {
   const std::string& what_;
   loops::Program& program_;
   loops::OpenStep& step_;
-  const bool may_run_here_;
+  const bool may_run_here_ = !step_.step().rerunnable;
+  // Its end is not that of its loop, which may yet run again. So it may leave nothing behind.
+  const bool is_part_ = step_.step().rerunnable && step_.step().has_parts;
   const Deferral::Entry* const deferred_ = Deferral::running();
   StaticsTurn turn_;
   std::optional<globals::PendingWrites> statics_;

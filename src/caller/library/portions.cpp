@@ -10,7 +10,6 @@
 #include "caller/library/steps.hpp"
 #include "tarn/scan.hpp"
 #include "tarn/select.hpp"
-#include "tarn/step.hpp"
 #include "tarn/temporary.hpp"
 
 namespace tarn::detail {
@@ -82,7 +81,7 @@ class CutLoop {
     if (std::ranges::none_of(operands_, [&](const Operand& each) { return needs_restack(each); }))
       return launch(kernel, rest);
     std::vector<std::byte> results;
-    as_one_loop(cutting_.verb, {}, [&] {
+    run_parts(cutting_.verb, cutting_.source, [&] {
       CutLoop restacked = *this;
       restacked.restack();
       results = restacked.launch(kernel, rest);
@@ -310,17 +309,8 @@ void copy_by_blocks(Cutting cutting, Slot from, Slot into) {
                             [](const Share<kMaxRank>&) {});
 }
 
-void as_one_loop(const char* verb, const std::vector<Slot>& arrays,
-                 const std::function<void()>& loops) {
-  library::program(verb);
-  if (library::open_step() != nullptr) return step(loops);
-  for (StepOptions options;; options.locked = arrays) {
-    try {
-      step(options, loops);
-      return;
-    } catch (const Conflict&) {
-    }
-  }
+void run_parts(const char* verb, SourceLine source, const std::function<void()>& parts) {
+  library::in_parts(name_of({verb, source}), parts);
 }
 
 void expect_same_extents(const Cutting& cutting, const Operand& one, const Operand& other) {

@@ -112,9 +112,7 @@ class Sorting {
 
   void run() const {
     if (tiles_ == 0) return;
-    std::vector<Slot> slots;
-    std::ranges::transform(arrays_, std::back_inserter(slots), &Operand::slot);
-    as_one_loop(cutting_.verb, slots, [&] {
+    run_parts(cutting_.verb, cutting_.source, [&] {
       sort_buckets(tiles_ == 1 ? std::vector<Index>{0, length()} : deal());
     });
   }

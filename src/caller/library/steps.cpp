@@ -37,7 +37,7 @@ struct ThreadState {
   ~ThreadState() {
     has_stepping_thread_ended = true;
     if (std::exchange(current_step, nullptr) == nullptr) return;
-    if (!is_forked_child() && !os::is_in_signal_handler())
+    if (current_begun != nullptr && !is_forked_child() && !os::is_in_signal_handler())
       current_begun->chain->abandon(*current_begun->step);
   }
 };
@@ -163,6 +163,11 @@ void run_within(loops::Program& program, loops::OpenStep& outer, const StepOptio
   }
 }
 
+// Takes a part's status to the in_step() of its whole loop. Nothing between the two may heed it.
+struct WholeMustRunAgain {
+  Status status;
+};
+
 using Work = absl::FunctionRef<Status(loops::OpenStep&)>;
 
 Status save_unless(const Status& failure, loops::Chain& chain, loops::Step& step) {
@@ -247,13 +252,51 @@ void in_step(std::string_view what, const loops::Reach& reach,
                           : own            ? run_in_own_step(*own, work)
                                            : run_under_locks(running, work);
     const recovery::Cause cause = recovery::cause_of(status);
-    if (!needs_new_run(cause, own.has_value())) return check(what, status);
+    if (!needs_new_run(cause, own.has_value())) {
+      if (outer != nullptr && outer->step().rerunnable && needs_new_run(cause, true))
+        throw WholeMustRunAgain{status};
+      return check(what, status);
+    }
     const recovery::Action action =
         running.recovery.decide(machine, recovery::Setback{cause, status});
     check(what, action.verdict);
     if (action.next == recovery::Next::kRunInCaller) own.reset();
     if (before_next_try) before_next_try(action.next);
   }
+}
+
+void in_parts(const std::string& what, const std::function<void()>& parts) {
+  loops::Program& running = program(what);
+  if (open_step() != nullptr) return step(parts);
+  diagnostics::Output printed;  // By the latest run.
+  const int error_before = errno;
+  int error_number = error_before;
+  const absl::Cleanup hand_over = [&] {
+    diagnostics::print(printed, what);
+    errno = error_number;
+  };
+  const auto run = [&](loops::OpenStep& open) {
+    loops::Step& whole = open.step();
+    whole.has_parts = true;
+    whole.has_all_arrays = false;  // A part may make a temporary.
+    std::optional<Crew::OpenMark> mark;
+    if (whole.rerunnable) mark.emplace(), current_begun = nullptr;
+    loops::OpenStep* const before = std::exchange(current_step, &open);
+    errno = error_before;
+    const absl::Cleanup close = [&] {
+      error_number = errno;
+      current_step = before;
+      running.arrays.end_temporaries();
+      printed = std::move(whole.printed);
+    };
+    try {
+      parts();
+    } catch (const WholeMustRunAgain& again) {
+      return again.status;
+    }
+    return open.flush();
+  };
+  VariableWatch::over([&] { in_step(what, {}, run); });
 }
 
 }  // namespace library

@@ -26,4 +26,7 @@ void in_step(std::string_view what, const loops::Reach& reach,
              absl::FunctionRef<Status(loops::OpenStep&)> work,
              const std::function<void(recovery::Next)>& before_next_try = {});
 
+// Likewise for a loop that is made of several, which `parts` calls as a step's closure would.
+void in_parts(const std::string& what, const std::function<void()>& parts);
+
 }  // namespace tarn::library

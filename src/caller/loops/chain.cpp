@@ -76,7 +76,7 @@ Status Chain::check_room(const Step& step, std::size_t bytes) const {
 
 Result<Outcome> Chain::run(Step& step, Operation operation, const Revise& revise) {
   const auto admit = [&] {
-    operation.ends_step |= step.rerunnable && !operation.has_sequel;
+    operation.ends_step |= step.rerunnable && !step.has_parts && !operation.has_sequel;
     step.log.share_globals(operation);
     runner_.make_resumable(operation);
     if (std::holds_alternative<Operation::Loop>(operation.kind))
@@ -227,7 +227,8 @@ Status Chain::save(Step& step) {
     return commit(program_, worker_group, basis, step, after, note_transaction);
   };
   Status status = step.fate;
-  if (!step.log.empty() || !step.name.empty() || step.has_read_unsaved()) {
+  if (step.log.has_writes_to_save() || !step.name.empty() || step.has_read_unsaved() ||
+      (step.before_commit && !step.log.empty())) {
     status = runner_.run(lock, step, attempt).status;
   } else if (runner_.workspace()) {
     runner_.workspace()->transactions().take(step);  // It has uploaded nothing.

@@ -341,14 +341,16 @@ Status Runner::renew_basis(Lock& lock) {
     if (!step->fate.ok() || step->log.effects().read.empty()) continue;
     // A copy, as the step may be rolled back.
     const worker::ArrayEffects effects = step->log.effects();
-    const bool only_reads = !step->rerunnable && !step->follows && step->log.empty();
+    const bool only_reads = !step->rerunnable && !step->follows && !step->log.has_writes_to_save();
     Status status =
         recovering(lock, [&] { return footing_.basis().validate(program_, effects.read); });
     if (status.ok()) continue;
     if (status.code != Code::kConflict) return status;
     status =
         recovering(lock, [&] { return footing_.explain_conflict(program_, effects, only_reads); });
-    if (step->fate.ok()) doom_from(*step, status);
+    if (!step->fate.ok()) continue;
+    if (step->rerunnable) footing_.lock_more(effects);  // As after a conflict at its save.
+    doom_from(*step, status);
   }
   note_changed_arrays(lock);
   footing_.move_to(std::move(*next));

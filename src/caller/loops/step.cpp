@@ -24,6 +24,11 @@ worker::ArrayEffects writes_in(const worker::ArrayEffects& effects) {
 
 }  // namespace
 
+bool StepLog::has_writes_to_save() const {
+  const std::set<ArrayId>& written = effects_.arrays_written;
+  return !written.empty() && number(*written.begin()) < workspace::kFirstTransientId;
+}
+
 void StepLog::share_globals(Operation& operation) const {
   if (operation.job.globals.empty()) return;
   const auto latest =

@@ -22,6 +22,8 @@ class StepLog {
  public:
   std::size_t size() const { return operations_.size(); }
   bool empty() const { return operations_.empty(); }
+  // Whether it has written an array that is stored.
+  bool has_writes_to_save() const;
   std::size_t kept_bytes() const { return kept_bytes_; }
   // On its operations, and so about what a replay takes.
   Duration spent() const { return spent_; }
@@ -69,6 +71,7 @@ struct Step {
   std::string name;
   bool overlapped = false;   // Another step may begin before it is saved.
   bool rerunnable = false;   // After kConflict its caller runs it again, rather than replay it.
+  bool has_parts = false;    // It is one loop that is made of several.
   catalog::NamedStep named;  // Set before a named one is saved.
   // Comes just before each attempt to commit, which is not made if it fails.
   std::function<Status(store::Commit&)> before_commit;
@@ -85,6 +88,9 @@ struct Step {
   std::shared_ptr<EarlyTransaction> of_lots;  // Under which its layers are uploaded.
   std::uint32_t after = 0;                    // Above its launches, in the present workspace.
   Status fate;                                // Why it can't be saved.
+
+  // What the parts of a rerunnable one have printed, which waits for its end.
+  diagnostics::Output printed;
 
   bool has_read_unsaved() const;
 };
