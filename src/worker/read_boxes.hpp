@@ -1,6 +1,7 @@
 // Answers the caller's own reads. They run no body, so they need no launch.
 #pragma once
 
+#include "base/range_set.hpp"
 #include "worker/job.hpp"
 #include "worker/protocol/launch_ref.hpp"
 #include "worker/workspace/block_source.hpp"
@@ -33,13 +34,15 @@ struct ReadBoxes {
   using Reply = std::vector<Buffer>;  // Each box's elements, packed; or empty for zeros.
 };
 
-// Gives a sum of hashes of an array's blocks at this home, as the next launch would see them.
-struct DigestArray {
+// Gives a sum of hashes of some of this home's blocks, as the next launch would see them. Their
+// padding has no part in it.
+struct DigestBlocks {
   static constexpr net::Method kMethod = 657;
   static constexpr net::Lane kLane = net::Lane::kControl;
   LaunchRef after;
   Slot slot = 0;
-  TARN_FIELDS(after, slot)
+  RangeSet blocks;
+  TARN_FIELDS(after, slot, blocks)
   using Reply = std::uint64_t;
 };
 

@@ -1,7 +1,6 @@
 #include "caller/loops/resumable.hpp"
 
-#include "caller/loops/worker_group.hpp"
-#include "worker/read_boxes.hpp"
+#include "caller/loops/digests.hpp"
 
 namespace tarn::loops {
 namespace {
@@ -43,11 +42,9 @@ worker::Outcome Resumable::digest_rewritten(WorkerGroup& workers, Digests& diges
       note_changed({spec.id});
       continue;
     }
-    std::uint64_t& digest = digests[spec.id];
-    const worker::DigestArray request{workers.ref_to(workers.next_launch()), spec.slot};
-    worker::Outcome asked = workers.call_each<std::uint64_t>(
-        requests_for(homes, workers.incarnations().program, request),
-        [&](std::size_t, std::uint64_t part, worker::Outcome&) { digest += part; });
+    blocks::BlockSets whole;
+    whole[spec.id].add(0, array.layout.block_count());
+    worker::Outcome asked = add_digests(workers, whole, digests[spec.id]);
     if (!asked.status.ok()) return asked;
   }
   for (const ArrayId array : rewritten_)

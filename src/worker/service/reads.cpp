@@ -29,32 +29,33 @@ void read_for_caller(Service& service, ReadBoxes request, Done<ReadBoxes::Reply>
              std::move(done));
 }
 
-Result<std::uint64_t> digest_at(NodeId home, workspace::Workspace& workspace,
-                                const DigestArray& request) {
+Result<std::uint64_t> digest_in(workspace::Workspace& workspace, const DigestBlocks& request) {
   workspace::HomeBlocks source(workspace, request.after.number);
-  const layout::Layout& layout = workspace.array(request.slot)->layout;
+  const workspace::OpenArray& array = *workspace.array(request.slot);
   std::uint64_t sum = 0;
-  for (const detail::Stretch& blocks : workspace.homes().blocks_on(home, layout)) {
-    for (Index k = 0; k < blocks.count; ++k) {
-      const BlockNumber block = layout.block_at(blocks.at(k));
-      if (!workspace.index_of(layout.group_of(block))) continue;  // Nobody can read it.
+  for (const auto& [begin, end] : request.blocks.runs()) {
+    for (BlockNumber block = begin; block < end; ++block) {
+      if (block >= array.layout.block_count() || !workspace.index_of(array.layout.group_of(block)))
+        return fault(Code::kInvalid, "a worker was asked for elements that no array has");
       const Result<Buffer> contents = source.read({request.slot, block});
       if (!contents.ok()) return contents.status();
-      sum += XXH3_64bits_withSeed(contents->data(), contents->size(), block);
+      const detail::Lattice box{.count = array.layout.indices_of(block).count};
+      Buffer values = part_of(array, *contents, box);
+      if (values.empty()) values = workspace::zero_block(box.size() * array.element_size);
+      sum += XXH3_64bits_withSeed(values.data(), values.size(),
+                                  block ^ std::rotl(number(array.spec.id), 32));
     }
   }
   return sum;
 }
 
-void digest_for_caller(Service& service, const DigestArray& request, Done<std::uint64_t> done) {
+void digest_for_caller(Service& service, const DigestBlocks& request, Done<std::uint64_t> done) {
   const OpenWorkspace* open = service.workspaces().find(request.after);
   if (open == nullptr || open->workspace->array(request.slot) == nullptr)
     return done(no_longer_here());
   const auto sum = std::make_shared<Result<std::uint64_t>>(0);
   service.host().loop.offload(
-      [sum, request, workspace = open->workspace, home = service.host().self.node] {
-        *sum = digest_at(home, *workspace, request);
-      },
+      [sum, request, workspace = open->workspace] { *sum = digest_in(*workspace, request); },
       [sum, done = service.begin_transfer(request.after, std::move(done))] { done(*sum); });
 }
 
@@ -62,7 +63,7 @@ void digest_for_caller(Service& service, const DigestArray& request, Done<std::u
 
 void serve_reads(Service& service) {
   service.serve_when_connected<ReadBoxes>(std::bind_front(read_for_caller, std::ref(service)));
-  service.serve<DigestArray>(std::bind_front(digest_for_caller, std::ref(service)));
+  service.serve<DigestBlocks>(std::bind_front(digest_for_caller, std::ref(service)));
   const auto serve_blocks = [](const auto& launch, const auto& request, auto done) {
     serve(launch, request, std::move(done));
   };

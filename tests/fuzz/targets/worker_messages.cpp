@@ -22,7 +22,7 @@ using WorkerMessages =
                 worker::RelayLaunch, worker::PackedLaunch, worker::ReadBoxes, worker::StampFiles,
                 worker::IsDiskFull, worker::TellStance, worker::ForgetSealed, worker::JoinLots,
                 worker::RunLot, worker::AwaitLots, worker::EndLots, worker::AdoptLayer,
-                worker::DigestArray>;
+                worker::DigestBlocks>;
 
 // Writes are the part of those messages that indexes a block's memory. The first byte picks the
 // array's type.
