@@ -3,6 +3,7 @@
 
 #include <cmath>
 #include <cstdint>
+#include <limits>
 #include <type_traits>
 #include <utility>
 
@@ -12,6 +13,7 @@
 #include "tarn/detail/flat.hpp"
 #include "tarn/detail/mixed_math.hpp"
 #include "tarn/detail/staged.hpp"
+#include "tarn/error.hpp"
 
 namespace tarn {
 
@@ -72,8 +74,15 @@ class Element : detail::mixed_math::Operand {
 
   // Leave the lesser or the greater of the element and a value. In a loop, those of all iterations
   // count, and come after the increments. As for tarn::min, -0 is less than +0 and a NaN wins.
-  [[gnu::always_inline]] void lower_to(T value) && { limit(detail::Write::Kind::kLower, value); }
-  [[gnu::always_inline]] void raise_to(T value) && { limit(detail::Write::Kind::kRaise, value); }
+  // It fails if the value should be left, and the element's type can't hold it.
+  template <class Bound = T>
+  [[gnu::always_inline]] void lower_to(Bound&& value) && {
+    limit(detail::Write::Kind::kLower, as_bound<true>(+std::forward<Bound>(value)));
+  }
+  template <class Bound = T>
+  [[gnu::always_inline]] void raise_to(Bound&& value) && {
+    limit(detail::Write::Kind::kRaise, as_bound<false>(+std::forward<Bound>(value)));
+  }
 
   // In a loop, these are a read and an assignment.
   template <class Factor>
@@ -242,6 +251,27 @@ class Element : detail::mixed_math::Operand {
     } else {
       detail::add_wide(slot_, index_[0], index_[1], index_[2], index_[3], increment);
     }
+  }
+
+  // Conversion keeps the order of all values within T's range. One beyond it either changes
+  // nothing, like the nearest that is within, or can't be stored.
+  template <bool kLowers, class Number>
+  [[gnu::always_inline]] static T as_bound(Number value) {
+    if constexpr (std::is_integral_v<T> && std::is_arithmetic_v<Number> &&
+                  !std::is_same_v<Number, T>) {
+      using Wide = std::conditional_t<std::is_integral_v<Number>, __int128, long double>;
+      constexpr T kLeast = std::numeric_limits<T>::min(), kMost = std::numeric_limits<T>::max();
+      const auto wide = static_cast<Wide>(value);
+      if (kLowers ? wide >= Wide{kMost} : wide <= Wide{kLeast}) return kLowers ? kMost : kLeast;
+      if (!(wide > Wide{kLeast} - 1 && wide < Wide{kMost} + 1)) [[unlikely]] {
+        constexpr const char* kWhy =
+            "lower_to or raise_to was given a value that the array's type can't hold. Use an array "
+            "of a wider type";
+        if (is_in_body()) detail::refuse_body(kWhy);
+        throw Error(kWhy);
+      }
+    }
+    return static_cast<T>(value);
   }
 
   // The call rules out the versions that can't come back from the runtime.
