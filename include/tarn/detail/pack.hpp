@@ -57,8 +57,12 @@ constexpr void check_members() {
 
 template <class Body>
 constexpr void check_captures() {
+  constexpr bool kIsFunction = std::is_function_v<std::remove_pointer_t<Body>>;
+  static_assert(!kIsFunction,
+                "a body can't be a plain function. Wrap it in a lambda that calls it, such as "
+                "[](tarn::Index i) { return f(i); }");
   static_assert(
-      Plain<Body>,
+      kIsFunction || Plain<Body>,
       "a body runs on other machines, so it can't capture a pointer, a reference, `this`, a "
       "std::optional or an object that owns memory. Capture numbers and arrays by value, with "
       "[=], and pass vectors, strings and optionals as arguments after the body");
