@@ -100,6 +100,10 @@ struct Collection {
     return items;
   }
 
+  static void add_answer(const std::vector<std::byte>& bytes, std::vector<std::byte>& bits) {
+    add_bits_of(in_order(bytes), bits);
+  }
+
   static constexpr Kernel kKernel{.load = load<Collection>,
                                   .unload = unload<Collection>,
                                   .run_row = run_row<Rank, Collection, Value>,
@@ -109,7 +113,8 @@ struct Collection {
                                   .is_read_only = true,
                                   .value_size = sizeof(Value),
                                   .fold = fold,
-                                  .merge = merge};
+                                  .merge = merge,
+                                  .add_answer = Plain<Item> ? add_answer : nullptr};
 };
 
 template <int Rank, class Body, class... Arguments>

@@ -109,7 +109,12 @@ struct InWindow {
 };
 
 template <class Body, class... Arguments>
-inline constexpr Kernel kCallKernel{.call = call_packed<Body, Arguments...>, .in_window = [] {
+using ResultOf = decltype(value_of(std::declval<Body>(), std::declval<Arguments>()...));
+
+template <class Body, class... Arguments>
+inline constexpr Kernel kCallKernel{.add_answer = add_bits_of_packed<ResultOf<Body, Arguments...>>,
+                                    .call = call_packed<Body, Arguments...>,
+                                    .in_window = [] {
                                       if constexpr (!TARN_ONE_VERSION && (Plain<Arguments> && ...))
                                         return &InWindow<Body, Arguments...>::kCalls;
                                       else

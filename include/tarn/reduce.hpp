@@ -50,6 +50,10 @@ struct Reduction {
     return with_one_nan(answer<AnyReducer, Value, Rank>(&partial));
   }
 
+  static void add_answer(const std::vector<std::byte>& bytes, std::vector<std::byte>& bits) {
+    add_bits_of(answer_in(bytes), bits);
+  }
+
   static void merge(const void* state, std::vector<std::byte>& into,
                     std::span<const std::byte> next) {
     Partial partial = partial_at(into.data());
@@ -77,7 +81,8 @@ struct Reduction {
                                   .value_size = sizeof(Value),
                                   .ordered = AnyReducer::kOrdered,
                                   .fold = fold,
-                                  .merge = merge};
+                                  .merge = merge,
+                                  .add_answer = add_answer};
 };
 
 template <int Count, class T>

@@ -15,7 +15,7 @@ std::vector<std::size_t> launches_for(const std::vector<Operation>& operations) 
   for (const Operation& operation : operations) log.append(operation, outcome, {});
   std::vector<std::size_t> counts;
   for (std::size_t position = 0, first = 0; position < log.size(); first = position) {
-    const Operation replay = log.next_replay(position);
+    const Operation replay = log.next_replay(position, log.size());
     counts.push_back(position - first);
     const auto* writes = std::get_if<Operation::Writes>(&replay.kind);
     EXPECT_EQ(writes != nullptr ? writes->blocks.size() : 1, counts.back());

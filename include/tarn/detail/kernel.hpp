@@ -9,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include "tarn/detail/answers.hpp"
 #include "tarn/detail/context.hpp"
 #include "tarn/detail/lent_arguments.hpp"
 #include "tarn/detail/pack.hpp"
@@ -103,6 +104,9 @@ struct Kernel {
                std::vector<std::byte>& partial) = nullptr;
   void (*merge)(const void* state, std::vector<std::byte>& partial,
                 std::span<const std::byte> next) = nullptr;
+
+  // Appends the bits of the answer in a whole loop's partial result, or in a call's. May be null.
+  void (*add_answer)(const std::vector<std::byte>& result, std::vector<std::byte>& bits) = nullptr;
 
   // For `on`. It ends by packing its result into result_space().
   void (*call)(const std::byte* packed) = nullptr;

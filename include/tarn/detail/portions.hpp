@@ -142,6 +142,7 @@ inline constexpr Kernel kPortionsKernel{.load = load<State>,
 template <int Rank, class State>
 inline constexpr Kernel kCollectingPortionsKernel = [] {
   Kernel kernel = kPortionsKernel<Rank, State, typename State::Value>;
+  kernel.add_answer = Plain<typename State::Item> ? State::add_answer : nullptr;
   kernel.value_size = sizeof(typename State::Value);
   kernel.fold = State::fold;
   kernel.merge = State::merge;

@@ -147,8 +147,7 @@ struct Ways {
   void by_blocks(const catalog::LayoutSpec& spec) {
     plan.block = spec.block;
     const bool bundles = choose_bundles(plan, kernels.bundles.value_size, spec.shares);
-    if (!bundles && needs_copy(spec.shares))
-      return library::in_parts(what, [&] { by_copy(spec); });
+    if (!bundles && needs_copy(spec.shares)) return library::in_parts(what, [&] { by_copy(spec); });
     if (!bundles) choose_slices(plan, spec.shares);
     if (!bundles) return run(beside(spec, plan.parts, kernels.slices));
     const loops::Arrays::Pointer into = library::array_in(program, plan.into);

@@ -22,7 +22,8 @@ class BoxReader {
   void read() {
     for (const BlockNumber block : array_.layout.blocks_in(box_)) {
       if (!launch_.blocks().home_of(key(block))) throw LaunchIsOver();
-      if (!array_.spec.is_transient()) thread_.reads().note(key(block), false);
+      if (!array_.spec.is_transient() || array_.spec.is_temporary())
+        thread_.reads().note(key(block), false);
       (launch_.blocks().is_home_of(key(block)) ? own_ : others_).push_back(block);
     }
     while (!own_.empty() || !others_.empty() || !fetches_.empty()) {

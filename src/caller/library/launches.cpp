@@ -1,6 +1,7 @@
 #include "caller/library/launches.hpp"
 
 #include "caller/library/deferral.hpp"
+#include "caller/library/purity.hpp"
 #include "caller/library/report.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/library/steps.hpp"
@@ -81,7 +82,11 @@ std::vector<worker::Partial> run(const std::string& what, loops::Program& progra
 
 loops::Operation loop_over(const catalog::LayoutSpec& layout, const detail::Kernel& kernel,
                            std::vector<std::byte> packed) {
+  const bool is_repeatable = repeats_itself(kernel, packed);
   loops::Operation operation{loops::Operation::Loop{layout}, job_for(kernel, std::move(packed))};
+  operation.repeats_itself = is_repeatable;
+  operation.has_result = kernel.merge != nullptr;
+  if (kernel.add_answer != nullptr && !kernel.ordered) operation.answering = &kernel;
   // This comes before the save, because the user's operator may throw.
   if (kernel.merge != nullptr)
     operation.conclude = [&kernel, state = operation.job.packed](worker::Outcome& outcome) {

@@ -130,8 +130,9 @@ std::vector<std::byte> run_call(const Kernel& kernel, const Anchor& anchor,
   const loops::Arrays::Pointer placed = program.in_last_tier(array);
   const GroupId group = placed->layout.group_of(block);
   const loops::Operation operation{
-      loops::Operation::OnCall{group, array->shape.bytes(), placed->layout.slice_of(block)},
-      job_for(kernel, std::move(packed))};
+      .kind = loops::Operation::OnCall{group, array->shape.bytes(), placed->layout.slice_of(block)},
+      .job = job_for(kernel, std::move(packed)),
+      .answering = &kernel};
   return std::move(run(what, program, {.groups = std::set{group}}, {operation}).at(0).bytes);
 }
 

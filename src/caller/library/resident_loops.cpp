@@ -1,6 +1,6 @@
 #include "caller/library/resident_loops.hpp"
 
-#include <absl/cleanup/cleanup.h>
+#include <sys/resource.h>
 
 #include "base/exact/modes.hpp"
 #include "base/exact/own_arithmetic.hpp"
@@ -8,6 +8,7 @@
 #include "caller/library/crash_guard.hpp"
 #include "caller/library/crew.hpp"
 #include "caller/library/deferral.hpp"
+#include "caller/library/purity.hpp"
 #include "caller/library/report.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/library/steps.hpp"
@@ -30,11 +31,6 @@ constexpr Index kMostIterations = Index{1} << 36, kMostSweeps = Index{1} << 24;
 
 // All but `is_taken` belong to the step that has set it.
 struct ResidentLoops {
-  struct Body {
-    std::optional<bool> is_pure;
-    resident::LoopRecord record;
-  };
-
   explicit ResidentLoops(loops::Program& program)
       : limits(program.connection->own_limits()),
         premises{limits.memory_bytes - limits.memory_bytes / kShareOfLogs,
@@ -46,7 +42,7 @@ struct ResidentLoops {
   std::atomic<bool> is_taken = false;
   resident::Premises premises;
   resident::Workshop shop{limits.memory_bytes / kShareOfLogs / kBytesOfWrite};
-  std::map<const detail::Kernel*, Body> bodies;
+  std::map<const detail::Kernel*, resident::LoopRecord> records;
   std::optional<CrashGuard::Handlers> handlers;
 };
 
@@ -63,10 +59,18 @@ bool may_run_here(const loops::Program& program, const LoopCall& loop) {
          loop.packed.size() <= worker::kMaxPackedBytes;
 }
 
+// Copies could then take the room that the program, or the step itself, turns out to need.
+bool has_limited_memory() {
+  return std::ranges::any_of(std::array{RLIMIT_AS, RLIMIT_DATA}, [](auto resource) {
+    rlimit limit{};
+    return getrlimit(resource, &limit) != 0 || limit.rlim_cur != RLIM_INFINITY;
+  });
+}
+
 // Null if another thread's step has the premises.
 Residence* residence_of(loops::Program& program, loops::OpenStep& step, ResidentLoops& all) {
   if (step.held() == nullptr && all.limits.threads > 0 && all.limits.memory_bytes > 0 &&
-      !all.is_taken.exchange(true)) {
+      !has_limited_memory() && !all.is_taken.exchange(true)) {
     const auto give_back = [](ResidentLoops* taken) {
       taken->handlers.reset();
       taken->is_taken = false;
@@ -118,13 +122,6 @@ Result<std::optional<std::vector<std::byte>>> try_here(ResidentLoops& all, Resid
   return *has_run ? Partial(rows.take_partial()) : Partial();
 }
 
-bool is_pure(const LoopCall& loop) {
-  if (loop.stencil != nullptr) return loop.kernel.has_pure_sweep(nullptr);
-  const std::unique_ptr<const void, void (*)(const void*)> state(
-      loop.kernel.load(loop.packed.data()), loop.kernel.unload);
-  return resident::FlatLoop::is_pure(loop.kernel, state.get());
-}
-
 // While it lives, the runtime's work leaves no trace in the thread's state.
 struct Traceless {
   Traceless() = default;
@@ -144,14 +141,14 @@ std::optional<std::vector<std::byte>> run_here_or(loops::Program& program, const
   std::optional<Traceless> traceless(std::in_place);
   static ResidentLoops& all = *new ResidentLoops(program);
   Residence* const residence = residence_of(program, *open_step(), all);
-  ResidentLoops::Body* const body = residence != nullptr ? &all.bodies[&loop.kernel] : nullptr;
-  if (body != nullptr && !body->is_pure) body->is_pure = is_pure(loop);
-  if (body == nullptr || !*body->is_pure) return traceless.reset(), launch(), std::nullopt;
+  if (residence == nullptr || !is_proved_pure(loop.kernel, loop.packed))
+    return traceless.reset(), launch(), std::nullopt;
+  resident::LoopRecord& record = all.records[&loop.kernel];
 
   const Index size = detail::Lattice{.count = loop.extents}.size() *
                      (loop.stencil != nullptr ? loop.stencil->sweeps : 1);
   const Time began = program.connection->loop().now();
-  if (auto partial = checked(loop.what, try_here(all, *residence, body->record, loop, size))) {
+  if (auto partial = checked(loop.what, try_here(all, *residence, record, loop, size))) {
     const history::Subject subject(loop.what, false);
     history::note_launch(began, {}, false);
     note_loop(loop.what, program.connection->loop().now() - began,
@@ -163,14 +160,12 @@ std::optional<std::vector<std::byte>> run_here_or(loops::Program& program, const
   check(loop.what, open_step()->flush());
   residence->take_launched();
   const resident::Seconds launched_at = resident::seconds_now();
-  open_step()->set_pure(true);
-  const absl::Cleanup no_longer = [] { open_step()->set_pure(false); };
   traceless.reset();
   launch();
   traceless.emplace();
   const Residence::Launched launched = residence->take_launched();
-  body->record.arrays = launched.arrays;
-  all.premises.account.note_launch(body->record, size, resident::seconds_now() - launched_at,
+  record.arrays = launched.arrays;
+  all.premises.account.note_launch(record, size, resident::seconds_now() - launched_at,
                                    launched.threads, launched.dense);
   return std::nullopt;
 }

@@ -4,6 +4,7 @@
 #include "caller/library/element_sweep.hpp"
 #include "caller/library/launches.hpp"
 #include "caller/library/local_loop.hpp"
+#include "caller/library/purity.hpp"
 #include "caller/library/resident_loops.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/library/steps.hpp"
@@ -73,6 +74,7 @@ struct Sweeps {
       sweep.types.push_back(library::array_in(program, slot)->spec.type);
     return {.kind = loops::Operation::Loop{swept.spec.layout},
             .job = library::job_for(by_elements, sweep.packed(), settings),
+            .repeats_itself = library::repeats_itself(by_tiles, packed),
             .has_sequel = stencil.sweeps > 1};
   }
 
@@ -82,6 +84,7 @@ struct Sweeps {
                             program.connection->worker_memory_bytes());
     loops::Operation operation{loops::Operation::Loop{swept.spec.layout, deep, sweeps},
                                library::job_for(by_tiles, packed, settings)};
+    operation.repeats_itself = library::repeats_itself(by_tiles, packed);
     operation.has_sequel = sweeps == 1 && stencil.sweeps > 1;
     operation.serial_substitute = worker::address_of(by_elements);
     return operation;

@@ -109,8 +109,13 @@ Begun run_closure(loops::Program& program, const StepOptions& options, bool over
     current_step = nullptr;
     return begun.chain->abandon(*begun.step);
   };
-  // Then what it throws is true only if the earlier steps are saved.
-  const auto may_rest_on_unsaved = [&] { return begun.chain->has_read_unsaved(*begun.step); };
+  // It may have seen earlier steps on top of an old snapshot. What it throws is then true only if
+  // they are saved, and nobody has changed what it read.
+  const auto expect_true_state = [&] {
+    if (!begun.chain->has_read_unsaved(*begun.step)) return;
+    finish_saves();
+    if (begun.chain->validate(*begun.step).code == Code::kConflict) raise(kStep, loops::conflict());
+  };
   const absl::Cleanup note_changes = [&] {
     if (!options.name.empty()) set_left_changes(options.name, VariableWatch::has_seen_change());
   };
@@ -130,7 +135,8 @@ Begun run_closure(loops::Program& program, const StepOptions& options, bool over
       note_written(program, begun.chain->savepoint(*begun.step).written.arrays_written, *named);
   } catch (const Error& error) {
     // The earlier step's own error says more, such as that its outcome is unknown.
-    if (give_up() || (!begun.step->has_met_fault && may_rest_on_unsaved())) finish_saves();
+    if (give_up()) finish_saves();
+    if (!begun.step->has_met_fault) expect_true_state();
     const bool is_own_conflict =
         dynamic_cast<const Conflict*>(&error) != nullptr && failures_told() == told_before;
     if (is_own_conflict && !VariableWatch::has_seen_change() &&
@@ -139,7 +145,7 @@ Begun run_closure(loops::Program& program, const StepOptions& options, bool over
     throw;
   } catch (...) {
     give_up();
-    if (may_rest_on_unsaved()) finish_saves();
+    expect_true_state();
     throw;
   }
   current_step = nullptr;

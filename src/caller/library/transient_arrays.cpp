@@ -81,9 +81,10 @@ void put_boxes(const std::vector<BoxValues>& boxes) {
 
 void run_dealt(const std::string& what, const detail::Kernel& kernel, Index shares, Index rounds,
                std::vector<std::byte> packed) {
-  run(what, program(what), {},
-      {loop_over(line_of(Distribution::block_cyclic, shares, rounds, 1), kernel,
-                 std::move(packed))});
+  loops::Operation loop =
+      loop_over(line_of(Distribution::block_cyclic, shares, rounds, 1), kernel, std::move(packed));
+  loop.repeats_itself = false;  // It runs the user's tasks.
+  run(what, program(what), {}, {std::move(loop)});
 }
 
 void heed_interruption(const std::atomic<bool>& flag) { loops::interruption = &flag; }

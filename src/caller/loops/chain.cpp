@@ -4,6 +4,7 @@
 
 #include "caller/history/recorder.hpp"
 #include "caller/loops/commit.hpp"
+#include "caller/loops/digests.hpp"
 #include "caller/loops/run_operation.hpp"
 
 namespace tarn::loops {
@@ -24,13 +25,14 @@ Chain::Chain(Program& program, Reach reach, std::set<ArrayId> exclusive, bool ma
 Result<std::shared_ptr<Step>> Chain::begin(Step step) {
   Lock lock = runner_.lock();
   welcome_back(lock);
-  if (Status status = check_is_current(lock); !status.ok()) return status;
-  if (!steps_.broken.ok()) return steps_.broken;
+  // One that is saved during the check may yet come after a write that the check has missed.
   for (const std::shared_ptr<Step>& earlier : steps_.all) {
     const auto& written = earlier->log.effects().arrays_written;
     step.unsaved_beneath.insert(written.begin(), written.end());
     step.unrepeatable.insert(earlier->unrepeatable.begin(), earlier->unrepeatable.end());
   }
+  if (Status status = check_is_current(lock); !status.ok()) return status;
+  if (!steps_.broken.ok()) return steps_.broken;
   step.number = steps_begun_++;
   step.follows = !footing_.is_stale() || !steps_.all.empty();
   runner_.set_lasting(!step.rerunnable);  // To one that is, a lost snapshot costs only time.
@@ -81,11 +83,12 @@ Result<Outcome> Chain::run(Step& step, Operation operation, const Revise& revise
     runner_.make_resumable(operation);
     if (std::holds_alternative<Operation::Loop>(operation.kind))
       operation.lots = std::make_shared<std::shared_ptr<LotWork>>();
-    return check_room(step, operation.bytes());
+    return operation.is_resident ? Status{} : check_room(step, operation.bytes());
   };
   if (Status status = admit(); !status.ok()) return status;
   Duration spent{};
   std::optional<FreshStart> fresh;
+  Sighting shown;
   const auto attempt = [&](WorkerGroup& worker_group) {
     const Time began = program_.connection->loop().now();
     worker_group.transactions().serve(step);
@@ -99,7 +102,13 @@ Result<Outcome> Chain::run(Step& step, Operation operation, const Revise& revise
       const Lock relock = runner_.lock_to_drop();
       step.log.note({.read = (*operation.lots)->read()});
     }
-    if (operation.conclude && ran.status.ok() && !ran.failure) operation.conclude(ran);
+    if (!ran.status.ok() || ran.failure) return ran;
+    shown = {.blocks = step.shown_by(operation, ran)};
+    if (!shown.blocks.empty() && !ran.needs_new_workers) {
+      Outcome asked = add_digests(worker_group, shown.blocks, shown.digest.emplace(0));
+      if (!asked.status.ok()) return asked;
+    }
+    if (operation.conclude) operation.conclude(ran);
     return ran;
   };
   Lock lock = runner_.lock();
@@ -131,23 +140,41 @@ Result<Outcome> Chain::run(Step& step, Operation operation, const Revise& revise
   }
   step.has_met_fault = !outcome.status.ok() && outcome.status.code != Code::kBodyFailed;
   if (!outcome.status.ok()) return outcome.status;
-  if (outcome.failure) return outcome;
-  step.log.append(std::move(operation), outcome, spent);
+  if (outcome.failure) {
+    step.sightings.add(
+        {step.log.size(), step.sightings.unseen(step.unrepeatable_in(outcome.read))});
+    return outcome;
+  }
+  step.append(std::move(operation), outcome, spent, std::move(shown));
   if (runner_.workspace()) step.after = runner_.workspace()->next_launch();
   return outcome;
 }
 
 Status Chain::read(Step& step, Slot slot, const Boxes& boxes, const TakeBox& take) {
   Lock lock = runner_.lock();
-  const Outcome outcome = fetch(lock, step, slot, boxes, take);
-  if (outcome.status.ok()) step.log.note(outcome);
-  return outcome.status;
+  Sighting shown{step.log.size()};
+  const Outcome outcome = fetch(lock, step, [&](WorkerGroup& worker_group) {
+    shown.blocks.clear();
+    Outcome fetched = fetch_boxes(worker_group, slot, boxes, take);
+    // With no launch, it has read only what is saved.
+    if (!fetched.status.ok() || worker_group.next_launch() == 0) return fetched;
+    shown.blocks = step.sightings.unseen(step.unrepeatable_in(fetched.read));
+    if (shown.blocks.empty()) return fetched;
+    Outcome asked = add_digests(worker_group, shown.blocks, shown.digest.emplace(0));
+    return asked.status.ok() ? fetched : asked;
+  });
+  if (!outcome.status.ok()) return outcome.status;
+  step.log.note(outcome);
+  step.sightings.add(std::move(shown));
+  return {};
 }
 
 Result<std::uint64_t> Chain::read_ahead(Step& step, Slot slot, const Boxes& boxes,
                                         const TakeBox& take) {
   Lock lock = runner_.lock();
-  const Outcome outcome = fetch(lock, step, slot, boxes, take);
+  const Outcome outcome = fetch(lock, step, [&](WorkerGroup& worker_group) {
+    return fetch_boxes(worker_group, slot, boxes, take);
+  });
   if (!outcome.status.ok()) return outcome.status;
   return footing_.number();
 }
@@ -161,13 +188,11 @@ bool Chain::note_read(Step& step, std::uint64_t snapshot, ArrayId array, BlockNu
   return true;
 }
 
-Outcome Chain::fetch(Lock& lock, Step& step, Slot slot, const Boxes& boxes, const TakeBox& take) {
+Outcome Chain::fetch(Lock& lock, Step& step, Runner::Attempt attempt) {
   cover_new_arrays(step);
   ++uses_;
   const absl::Cleanup used = [this] { ++uses_ended_, --uses_; };
-  Outcome outcome = runner_.run(lock, step, [&](WorkerGroup& worker_group) {
-    return fetch_boxes(worker_group, slot, boxes, take);
-  });
+  Outcome outcome = runner_.run(lock, step, attempt);
   step.has_met_fault = !outcome.status.ok();
   return outcome;
 }
@@ -189,6 +214,9 @@ bool Chain::roll_back(Step& step, Savepoint savepoint) {
   const Lock lock = runner_.lock_to_drop();
   if (step.log.size() == savepoint.operations) return false;
   step.log.roll_back(std::move(savepoint));
+  blocks::BlockSets inputs = step.log.effects().read;
+  worker::add_to(inputs, step.log.effects().overwritten);
+  step.sightings.roll_back(step.log.size(), step.unrepeatable_in(std::move(inputs)));
   runner_.drop_workspace();
   return true;
 }
@@ -206,6 +234,21 @@ bool Chain::has_read_unsaved(const Step& step) {
 void Chain::restore_dependencies(Step& step, blocks::BlockSets earlier) {
   const Lock lock = runner_.lock_to_drop();
   step.log.set_reads(std::move(earlier));
+  step.sightings.forget_errors();
+}
+
+void Chain::doom(Step& step, const Status& cause) {
+  const Lock lock = runner_.lock();
+  runner_.doom_from(step, cause);
+}
+
+Status Chain::validate(const Step& step) {
+  store::Unchanged reads = claim(dependencies(step));
+  return program_.connection
+      ->ask([&](store::Client& store, auto done) {
+        store.validate(std::move(reads), std::move(done));
+      })
+      .status();
 }
 
 store::Unchanged Chain::claim(blocks::BlockSets blocks) {

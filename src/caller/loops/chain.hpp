@@ -28,6 +28,7 @@ class Chain {
   Result<worker::Outcome> run(Step& step, Operation operation, const Revise& revise = {});
   Status read(Step& step, Slot slot, const Boxes& boxes, const TakeBox& take);
   // Like read(), but nothing counts as read yet. It gives the number of the snapshot that it saw.
+  // The values must not be used if the array is one of the step's unrepeatable ones.
   Result<std::uint64_t> read_ahead(Step& step, Slot slot, const Boxes& boxes, const TakeBox& take);
   // Counts such a block as read. False if the snapshot has been replaced, so that it may be stale.
   bool note_read(Step& step, std::uint64_t snapshot, ArrayId array, BlockNumber block);
@@ -42,6 +43,11 @@ class Chain {
   void restore_dependencies(Step& step, blocks::BlockSets earlier);
   bool has_read_unsaved(const Step& step);
 
+  // Its later operations and its save fail with this.
+  void doom(Step& step, const Status& cause);
+
+  // kConflict if another has changed what the step has read.
+  Status validate(const Step& step);
   // The claim that these blocks are still as its steps see them.
   store::Unchanged claim(blocks::BlockSets blocks);
 
@@ -58,7 +64,7 @@ class Chain {
  private:
   using Lock = Runner::Lock;
 
-  worker::Outcome fetch(Lock& lock, Step& step, Slot slot, const Boxes& boxes, const TakeBox& take);
+  worker::Outcome fetch(Lock& lock, Step& step, Runner::Attempt attempt);
   Status check_is_current(Lock& lock);
   void welcome_back(Lock& lock);
   void cover_new_arrays(const Step& step);

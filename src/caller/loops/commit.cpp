@@ -37,7 +37,8 @@ worker::Outcome commit(Program& program, WorkerGroup& worker_group, const Basis&
   };
   // With only its name to save, a step has its place at its snapshot. Nobody can have been told
   // since that the name is free, as settle() would have made it fail.
-  if (!step.log.has_writes_to_save() && !step.has_read_unsaved() && !step.before_commit) saved.depends_on.clear();
+  if (!step.log.has_writes_to_save() && !step.has_read_unsaved() && !step.before_commit)
+    saved.depends_on.clear();
   store::Commit commit{transaction, std::move(saved.staged),
                        basis.claim(std::move(saved.depends_on)), basis.locks.id()};
   commit.step = step.named;

@@ -44,6 +44,7 @@ worker::Outcome join_convoy(const Operation& convoy, std::vector<worker::Outcome
   worker::Outcome all;
   Uses earlier;
   bool is_cut_short = false;
+  std::uint64_t answers = 0;
   for (std::size_t k = 0; k < outcomes.size(); ++k) {
     Uses uses = Uses::in(outcomes[k]);
     uses.runs_alone &= !convoy.is_replay;
@@ -51,10 +52,13 @@ worker::Outcome join_convoy(const Operation& convoy, std::vector<worker::Outcome
       all.failure = {.cause = "it depends on a loop that ran beside it"};
     earlier.add(uses);
     if (is_whole && !convoy.is_replay) loops[k].conclude(outcomes[k]);
+    if (is_whole && !outcomes[k].groups_written.empty())
+      answers = 31 * answers + loops[k].hash_answer(outcomes[k]).value_or(0);
     is_cut_short |= outcomes[k].is_cut_short;
     outcomes[k].partials.clear();
     all.append(std::move(outcomes[k]));
   }
+  all.answers = answers;
   if (!convoy.is_replay && is_left_to_lone_runs(all.status)) {
     all.failure = {.cause = std::exchange(all.status, {}).message};
     all.needs_new_workers = true;

@@ -68,22 +68,30 @@ Status OpenStep::fetch(const KnownArray& array, layout::Place place) {
     const auto found = cache_.find({id, block});
     return found != cache_.end() && !found->second.only_offset;
   };
+  const bool may_read_ahead = !step_.unrepeatable.contains(id);
   const bool scanning = is_whole(place.block - 1) && is_whole(place.block - 2);
   const bool alone =
       !scanning && !cache_.contains({id, place.block}) && array.shape.bytes() > kSmallBlockBytes;
   const std::size_t wanted =
-      scanning ? std::clamp<std::size_t>(kReadAheadBytes / array.shape.bytes(), 1, 64) : 1;
+      scanning && may_read_ahead
+          ? std::clamp<std::size_t>(kReadAheadBytes / array.shape.bytes(), 1, 64)
+          : 1;
   Boxes boxes;
   for (BlockNumber block = place.block;
        block < std::min(place.block + wanted, array.layout.block_count()); ++block)
     boxes.push_back(worker::BlockBox::whole(array, block));
   if (alone) boxes = {{place.block, boxes.front().lattice().at(place.offset), {1, 1, 1, 1}}};
-  const Result<std::uint64_t> snapshot = chain_.read_ahead(
-      step_, array.spec.slot, boxes, [&](const worker::BlockBox& box, Bytes contents) {
-        Cached& cached = cache_[{id, box.block}];
-        cached_bytes_ += contents.size() - cached.values.size();
-        cached = {Buffer::copy_of(contents), alone ? std::optional(place.offset) : std::nullopt};
-      });
+  const auto keep = [&](const worker::BlockBox& box, Bytes contents) {
+    Cached& cached = cache_[{id, box.block}];
+    cached_bytes_ += contents.size() - cached.values.size();
+    cached = {Buffer::copy_of(contents), alone ? std::optional(place.offset) : std::nullopt};
+  };
+  if (!may_read_ahead) {
+    const Status status = chain_.read(step_, array.spec.slot, boxes, keep);
+    status.ok() ? void(cache_.at({id, place.block}).is_read = true) : forget_reads();
+    return status;
+  }
+  const Result<std::uint64_t> snapshot = chain_.read_ahead(step_, array.spec.slot, boxes, keep);
   if (!snapshot.ok()) return snapshot.status();
   for (const worker::BlockBox& box : boxes) cache_.at({id, box.block}).snapshot = *snapshot;
   return {};
@@ -158,7 +166,8 @@ Status OpenStep::make_room(const Arrays::Pointer& array) {
 Status OpenStep::get(const KnownArray& array, const layout::Region& region,
                      std::span<std::byte> values) {
   if (holds(array)) {
-    if (held_->get(array.spec.slot, region, values)) return {};
+    if (const Result<bool> got = held_->get(array.spec.slot, region, values); !got.ok() || *got)
+      return got.status();
     if (Status status = held_->release(array.spec.slot); !status.ok()) return status;
   }
   if (Status status = flush_other_handle(array); !status.ok()) return status;
@@ -176,7 +185,7 @@ Status OpenStep::get(const KnownArray& array, const layout::Region& region,
 }
 
 Status OpenStep::put(const KnownArray& array, const layout::Region& region, Bytes values) {
-  if (holds(array)) return held_->put(array.spec.slot, region, values), Status{};
+  if (holds(array)) return held_->put(array.spec.slot, region, values);
   if (Status status = chain_.check_room(step_, values.size()); !status.ok()) return status;
   if (Status status = flush_buffered(); !status.ok()) return status;
   Operation::Writes writes;
@@ -251,15 +260,10 @@ Status OpenStep::flush_writes() {
 }
 
 Result<worker::Outcome> OpenStep::run_now(Operation operation, const Revise& revise) {
-  const bool is_loop = !std::holds_alternative<Operation::Writes>(operation.kind) &&
-                       !std::holds_alternative<Operation::Sums>(operation.kind);
+  if (Status status = held_ ? held_->flush_before(operation) : Status{}; !status.ok())
+    return status;
   Result<worker::Outcome> outcome = chain_.run(step_, std::move(operation), revise);
   if (!outcome.ok()) return outcome;
-  const auto may_be_read = [&](ArrayId array) {
-    return outcome->read.contains(array) || number(array) >= workspace::kFirstTransientId;
-  };
-  if (is_loop && (!is_pure_ || std::ranges::any_of(step_.unrepeatable, may_be_read)))
-    step_.unrepeatable.insert(outcome->arrays_written.begin(), outcome->arrays_written.end());
   if (held_) held_->note_run(*outcome);
   absl::erase_if(cache_, [&](const auto& entry) {
     const bool stale = outcome->arrays_written.contains(entry.first.first);

@@ -19,8 +19,6 @@ class OpenStep {
   Chain& chain() const { return chain_; }
   Step& step() const { return step_; }
   HeldArrays* held() const { return held_.get(); }  // May be null.
-  // Says whether the bodies that are launched from now on are known to be pure.
-  void set_pure(bool is_pure) { is_pure_ = is_pure; }
   void hold(std::unique_ptr<HeldArrays> held) { held_ = std::move(held); }
 
   Result<detail::Bits> read(const KnownArray& array, layout::Place place);
@@ -103,7 +101,6 @@ class OpenStep {
   absl::flat_hash_map<std::pair<ArrayId, BlockNumber>, Cached> cache_;
   std::size_t cached_bytes_ = 0;
   std::unique_ptr<HeldArrays> held_;
-  bool is_pure_ = false;
 };
 
 }  // namespace tarn::loops

@@ -1,8 +1,40 @@
 #include "caller/loops/operation.hpp"
 
+#include <xxhash.h>
+
+#include "tarn/error.hpp"
+#include "worker/partials.hpp"
 #include "worker/protocol/writes.hpp"
 
 namespace tarn::loops {
+
+bool Operation::may_differ() const {
+  if (const auto* convoy = std::get_if<Convoy>(&kind))
+    return std::ranges::any_of(convoy->loops, &Operation::may_differ);
+  return !repeats_itself && !std::holds_alternative<Writes>(kind) &&
+         !std::holds_alternative<Sums>(kind);
+}
+
+bool Operation::shows(const worker::Outcome& outcome) const {
+  if (const auto* convoy = std::get_if<Convoy>(&kind))
+    return std::ranges::any_of(convoy->loops, &Operation::has_result);
+  return has_result || (!outcome.partials.empty() && !outcome.partials.front().bytes.empty());
+}
+
+std::optional<std::uint64_t> Operation::hash_answer(const worker::Outcome& outcome) const {
+  if (std::holds_alternative<Convoy>(kind)) return outcome.answers;
+  if (answering == nullptr || !shows(outcome)) return std::nullopt;
+  worker::Outcome merged{.partials = outcome.partials};
+  if (merged.partials.size() > 1)
+    worker::merge_partials(*answering, job.packed, worker::Merge::kToOne, merged);
+  std::vector<std::byte> bits;
+  try {
+    if (!merged.partials.empty()) answering->add_answer(merged.partials.front().bytes, bits);
+  } catch (const Error&) {  // As for the least of no values. That is then the answer.
+    return 0;
+  }
+  return XXH3_64bits(bits.data(), bits.size());
+}
 
 std::size_t Operation::bytes() const {
   std::size_t total = sizeof *this + job.packed.size() + kept_globals.own_bytes();

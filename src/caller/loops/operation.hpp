@@ -62,17 +62,30 @@ struct Operation {
   KeptGlobals kept_globals;                        // In place of the job's, while a step keeps it.
   ambient::UsedFiles files;                        // That its first run used, likewise.
   std::shared_ptr<std::shared_ptr<LotWork>> lots;  // A loop's, which all copies of it share.
+  // Set if a replay can work out its result again, which takes none of the user's code.
+  const detail::Kernel* answering = nullptr;
+  std::optional<std::uint64_t> answer;  // A hash of that which its first run gave.
+  bool has_result = false;              // For a loop. A call's shows in its outcome.
+  bool repeats_itself = false;          // Its body is known to, given the same values.
   bool is_replay = false;
   bool is_serial = false;    // This time, though its kernel may not be.
   bool is_deferred = false;  // Then it fails where it would become serial.
   bool has_sequel = false;   // It is not the last part of its loop.
   // No later operation of its step writes its blocks again, so they may be uploaded at once.
   bool ends_step = false;
+  // It has the writes of loops that ran in the program, and counts toward the memory for those.
+  bool is_resident = false;
 
   bool can_be_serial() const {
     const auto* loop = std::get_if<Loop>(&kind);
     return !is_deferred && !serial_substitute && (loop == nullptr || !loop->stencil);
   }
+  // Whether it may write other values in a replay that gives it the same ones to read.
+  bool may_differ() const;
+  // Whether the program learns something from it.
+  bool shows(const worker::Outcome& outcome) const;
+  // For `answer`. Nothing if it has none that can be compared.
+  std::optional<std::uint64_t> hash_answer(const worker::Outcome& outcome) const;
   // About how much of the caller's memory it takes.
   std::size_t bytes() const;
 };

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "caller/loops/checkpoint.hpp"
+#include "caller/loops/digests.hpp"
 #include "caller/loops/obstacles.hpp"
 #include "caller/loops/resumable.hpp"
 #include "caller/loops/run_operation.hpp"
@@ -242,8 +243,10 @@ std::optional<Outcome> Runner::replay(Lock& lock, Step& step, WorkerGroup& works
   Time since = clock.now();  // The last checkpoint.
   step.log.begin_replay();
   workspace.transactions().serve(step);
+  if (std::optional<Outcome> ended = compare(lock, step, workspace, 0)) return ended;
   for (std::size_t position = 0, size = step.log.size(); position < size;) {
-    Operation operation = step.log.next_replay(position);
+    Operation operation =
+        step.log.next_replay(position, step.sightings.next_position_after(position).value_or(size));
     for (int k = 0; k < table_refusals_; ++k)
       operation.job.globals = globals::with_more_tables(operation.job.globals);
     Outcome outcome =
@@ -262,11 +265,16 @@ std::optional<Outcome> Runner::replay(Lock& lock, Step& step, WorkerGroup& works
           fault(Code::kBodyFailed, "a loop failed when it was run again after a fault: {}",
                 outcome.failure->cause);
     if (!outcome.status.ok()) return outcome;
+    if (operation.answer && operation.hash_answer(outcome) != operation.answer) {
+      doom_from(step, other_values());
+      return Outcome{};
+    }
     // Only a body that reads a clock, or the like, can touch anything new.
     step.log.note(outcome);
     std::erase(later, operation.resumable);
     if (!std::holds_alternative<Operation::Writes>(operation.kind) && !outcome.is_as_before)
       for (const auto& loop : later) loop->note_rewritten(outcome.arrays_written, step.number);
+    if (std::optional<Outcome> ended = compare(lock, step, workspace, position)) return ended;
     if (!lost_ || position == size) continue;
     outcome = checkpoint(lock, step, workspace, position, clock.now() - since);
     if (!outcome.status.ok()) return outcome;
@@ -275,6 +283,39 @@ std::optional<Outcome> Runner::replay(Lock& lock, Step& step, WorkerGroup& works
   }
   step.after = workspace.next_launch();
   return std::nullopt;
+}
+
+// With no launch so far, the workspace has only what is saved, and that is what was seen.
+std::optional<Outcome> Runner::compare(Lock& lock, Step& step, WorkerGroup& workspace,
+                                       std::size_t position) {
+  std::vector<Sighting>& all = step.sightings.all();
+  const std::size_t size = step.log.size(), count = all.size();
+  bool needs_second = false;
+  for (std::size_t k = step.sightings.first_from(position);
+       k < count && all[k].position == position; ++k) {
+    if (workspace.next_launch() == 0) break;
+    const Sighting seen = all[k];
+    std::uint64_t digest = 0;
+    Outcome asked = recovering(lock, [&] { return add_digests(workspace, seen.blocks, digest); });
+    if (!step.fate.ok() || step.log.size() != size || all.size() != count) return Outcome{};
+    if (!asked.status.ok()) return asked;
+    if (seen.digest && digest != seen.digest) {
+      doom_from(step, other_values());
+      return Outcome{};
+    }
+    needs_second |= !seen.digest;
+    all[k].digest = digest;
+  }
+  return needs_second ? std::optional(Outcome{}) : std::nullopt;
+}
+
+// An exclusive step never conflicts.
+Status Runner::other_values() const {
+  return fault(footing_.is_exclusive() ? Code::kExpired : Code::kConflict,
+               "the step's loops had to run again, and one gave other values than the step had "
+               "seen, as a body that reads a clock does. Nothing was written. Run the step again. "
+               "Loops run again after a fault, a conflict or a caught error, or if an array or "
+               "temporary is opened or made after the step's first loop");
 }
 
 Outcome Runner::checkpoint(Lock& lock, Step& step, WorkerGroup& workspace, std::size_t operations,

@@ -2,7 +2,8 @@
 // after one that fails.
 //
 // It rides out faults and conflicts in one way: it makes a new workspace, on a new snapshot if need
-// be, checks that what the unsaved steps have read is unchanged, and replays their logs.
+// be, checks that what the unsaved steps have read is unchanged, and replays their logs. A replay
+// must show what their functions have already seen.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -72,6 +73,10 @@ class Runner {
   // `later` are the loops that have not been replayed in this workspace.
   std::optional<worker::Outcome> replay(Lock& lock, Step& step, WorkerGroup& workspace,
                                         Resumables& later);
+  // Gives nothing if the replay has so far shown what the step's function saw at this position.
+  std::optional<worker::Outcome> compare(Lock& lock, Step& step, WorkerGroup& workspace,
+                                         std::size_t position);
+  Status other_values() const;
   // Only once work has been lost. The workspace holds that many of the step's operations.
   worker::Outcome checkpoint(Lock& lock, Step& step, WorkerGroup& workspace, std::size_t operations,
                              Duration stake);

@@ -41,7 +41,7 @@ void StepLog::share_globals(Operation& operation) const {
 void StepLog::append(Operation operation, const worker::Outcome& outcome, Duration spent) {
   note(outcome);
   if (outcome.groups_written.empty()) return;
-  kept_bytes_ += operation.bytes();
+  if (!operation.is_resident) kept_bytes_ += operation.bytes();
   spent_ += spent;
   operation.job.globals = {};
   operation.job.watched_after.reset();
@@ -79,7 +79,7 @@ void StepLog::set_checkpoint(std::size_t operations, Operation::Writes puts) {
   checkpoint_ = {operations, spent_, std::move(puts)};
 }
 
-Operation StepLog::next_replay(std::size_t& position) const {
+Operation StepLog::next_replay(std::size_t& position, std::size_t end) const {
   if (position < checkpoint_.size) {
     position = checkpoint_.size;
     return {.kind = checkpoint_.puts, .is_replay = true};
@@ -93,7 +93,7 @@ Operation StepLog::next_replay(std::size_t& position) const {
     return written.emplace(writes.slot, writes.block).second;
   };
   std::ranges::for_each(blocks, is_new);
-  for (std::size_t bytes = joined.bytes(); position < size(); ++position) {
+  for (std::size_t bytes = joined.bytes(); position < end; ++position) {
     const auto* more = own_writes_of(operations_[position]);
     bytes += operations_[position].bytes();
     if (more == nullptr || bytes > kMostJoinedBytes || !std::ranges::all_of(*more, is_new)) break;
@@ -117,6 +117,49 @@ void StepLog::roll_back(Savepoint savepoint) {
 bool Step::has_read_unsaved() const {
   return std::ranges::any_of(unsaved_beneath,
                              [this](ArrayId array) { return log.effects().read.contains(array); });
+}
+
+// A body's reads of transient arrays may go unreported.
+bool Step::may_differ(const Operation& operation, const worker::Outcome& outcome) const {
+  return operation.may_differ() ||
+         (own_writes_of(operation) == nullptr && std::ranges::any_of(unrepeatable, [&](ArrayId id) {
+            return outcome.read.contains(id) || tarn::number(id) >= workspace::kFirstTransientId;
+          }));
+}
+
+blocks::BlockSets Step::unrepeatable_in(blocks::BlockSets blocks) const {
+  std::erase_if(blocks, [this](const auto& entry) { return !unrepeatable.contains(entry.first); });
+  return blocks;
+}
+
+// Of the blocks that it has written, only those that it has read or wholly overwritten can be
+// compared, as another program may change the rest. But it is replayed, and so gives its result
+// again.
+blocks::BlockSets Step::shown_by(const Operation& operation, const worker::Outcome& outcome) const {
+  const bool has_written = !outcome.groups_written.empty();
+  const bool is_serial = outcome.thread || !outcome.statics.empty();
+  if (!is_serial && (!operation.shows(outcome) || (has_written && operation.answering != nullptr)))
+    return {};
+  blocks::BlockSets shown = sightings.unseen(unrepeatable_in(outcome.read));
+  const bool has_new_values = may_differ(operation, outcome);
+  for (const blocks::BlockSets* sets : {&outcome.read, &outcome.overwritten})
+    for (const auto& [array, set] : *sets)
+      if (outcome.arrays_written.contains(array) &&
+          (has_new_values || unrepeatable.contains(array)))
+        shown[array].add(set);
+  return shown;
+}
+
+void Step::append(Operation operation, const worker::Outcome& outcome, Duration spent,
+                  Sighting shown) {
+  if (!outcome.groups_written.empty() && may_differ(operation, outcome)) {
+    operation.answer = operation.hash_answer(outcome);
+    unrepeatable.insert(outcome.arrays_written.begin(), outcome.arrays_written.end());
+  }
+  log.append(std::move(operation), outcome, spent);
+  sightings.note_written(outcome.arrays_written);
+  shown.position = log.size();
+  sightings.add(std::move(shown));
 }
 
 }  // namespace tarn::loops

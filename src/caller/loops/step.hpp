@@ -3,6 +3,7 @@
 
 #include "caller/loops/arrays.hpp"
 #include "caller/loops/operation.hpp"
+#include "caller/loops/sightings.hpp"
 #include "store/client/client.hpp"
 
 namespace tarn::loops {
@@ -46,8 +47,8 @@ class StepLog {
   // Its outcomes are then noted again, in order.
   void begin_replay() { effects_.overwritten.clear(); }
   // One operation that has the effect of those from `position` on that can share a launch, which it
-  // moves past. The caller's own writes can, so long as no two are to one block.
-  Operation next_replay(std::size_t& position) const;
+  // moves past. The caller's own writes before `end` can, so long as no two are to one block.
+  Operation next_replay(std::size_t& position, std::size_t end) const;
 
   Savepoint savepoint() const;
   // Drops the later operations. What they have read still counts, as the closure has seen it.
@@ -83,6 +84,7 @@ struct Step {
   std::set<ArrayId> unsaved_beneath;  // Written by earlier steps that were unsaved as it began.
   // Arrays to which a replay may give other values, as a body that wrote them may read a clock.
   std::set<ArrayId> unrepeatable;
+  Sightings sightings;         // Of those.
   bool has_met_fault = false;  // Its latest operation failed, and no body was to blame.
   StepLog log;
   std::shared_ptr<EarlyTransaction> of_lots;  // Under which its layers are uploaded.
@@ -93,6 +95,13 @@ struct Step {
   diagnostics::Output printed;
 
   bool has_read_unsaved() const;
+  // Whether a replay of this operation, which has just run, may write other values.
+  bool may_differ(const Operation& operation, const worker::Outcome& outcome) const;
+  blocks::BlockSets unrepeatable_in(blocks::BlockSets blocks) const;
+  // The blocks, as it has left them, by which to tell that a replay would show the same.
+  blocks::BlockSets shown_by(const Operation& operation, const worker::Outcome& outcome) const;
+  // Adds an operation that has run well. `shown` needs no position.
+  void append(Operation operation, const worker::Outcome& outcome, Duration spent, Sighting shown);
 };
 
 }  // namespace tarn::loops

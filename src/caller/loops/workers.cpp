@@ -223,6 +223,10 @@ Status Workers::check_cancelled() {
   std::unique_lock lock(mutex_);
   if (!cancellation_.ok() || !running_.empty()) return cancellation_;
   lock.unlock();
+  return check_cancelled_now();
+}
+
+Status Workers::check_cancelled_now() {
   const Status answer = ask_if_cancelled();
   return answer.reason == Reason::kCancelled ? answer : Status{};
 }

@@ -47,6 +47,8 @@ class Workers {
 
   // For work that needs no workers. Without any, the program hears only if it asks.
   Status check_cancelled();
+  // Asks the nodes even while its workers run.
+  Status check_cancelled_now();
 
   // Learns from a failed call.
   void note_fault(const Status& status, NodeId node);

@@ -47,6 +47,8 @@ class Copy {
 
   // Whether a write to the block needs no note.
   bool goes_back_whole(BlockNumber block) const { return changes_[block].is_whole; }
+  // Since the workers last had all changes, unless its block goes back whole.
+  bool is_assigned(Index position) const { return mark(position) == kAssigned; }
   // A float's sum is rounded after each loop, so no increment could stand for several loops'.
   bool may_add(BlockNumber block, Index position) const {
     return !is_float() || states[block] != BlockState::kUnknown || mark(position) == kAssigned;

@@ -217,7 +217,7 @@ void FlatLoop::run_rows(Desk& desk, Index first, Index end) const {
   }
 }
 
-void FlatLoop::apply(const Copies& copies, Hands& hands) noexcept {
+void FlatLoop::apply(const Copies& copies, Hands& hands) {
   for (Slot window = 0; window < flat::kWindows; ++window)
     if ((drafted_ >> window & 1) != 0) apply_draft(*copies[window], window, hands);
   if (logged_count_ > 0)

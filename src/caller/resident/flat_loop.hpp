@@ -33,7 +33,7 @@ class FlatLoop : public Attempt {
       : kernel_(kernel), state_(state), all_{.count = extents}, shop_(shop) {}
 
   void run(const Copies& copies, Hands& hands, bool in_parallel) override;
-  void apply(const Copies& copies, Hands& hands) noexcept override;
+  void apply(const Copies& copies, Hands& hands) override;
   // Of a reduction.
   std::vector<std::byte> take_partial();
 

@@ -168,7 +168,7 @@ SweptRows FlatSweeps::rows_at(std::byte* values, const Point4& corner) const {
   return rows;
 }
 
-void FlatSweeps::apply(const Copies& copies, Hands& /*hands*/) noexcept {
+void FlatSweeps::apply(const Copies& copies, Hands& /*hands*/) {
   for (const Slot slot : std::span(stencil_.arrays).first(stencil_.swept)) {
     Copy& copy = *copies[slot % flat::kWindows];
     copy.note_all_assigned();

@@ -13,7 +13,7 @@ class FlatSweeps : public Attempt {
              const Point4& extents);
 
   void run(const Copies& copies, Hands& hands, bool in_parallel) override;
-  void apply(const Copies& copies, Hands& hands) noexcept override;
+  void apply(const Copies& copies, Hands& hands) override;
 
  private:
   struct Field {

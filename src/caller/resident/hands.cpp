@@ -112,6 +112,12 @@ void Hands::run(Index count, bool in_parallel, absl::FunctionRef<void(int, Index
   for (int spins = 0; working_ != 0;) relax(spins);
 }
 
+void Hands::share_out(Index count, bool in_parallel, absl::FunctionRef<void(Index)> work) {
+  exit_ = Exit{};
+  run(count, in_parallel, [&](int /*hand*/, Index k) { work(k); });
+  if (is_stopped()) throw std::bad_alloc();
+}
+
 Exit Hands::watch(Seconds patience, const sigset_t& blocked, absl::FunctionRef<void()> work) {
   exit_ = Exit{};
   {

@@ -39,10 +39,8 @@ class Hands {
   // share every time, which is then in its cache. Work that throws for want of memory stops the
   // rest.
   void run(Index count, bool in_parallel, absl::FunctionRef<void(int, Index)> work);
-  // For work that must not fail.
-  void share_out(Index count, bool in_parallel, absl::FunctionRef<void(Index)> work) {
-    run(count, in_parallel, [&](int /*hand*/, Index k) noexcept { work(k); });
-  }
+  // The same for work that is no body's. It throws std::bad_alloc if any of that has.
+  void share_out(Index count, bool in_parallel, absl::FunctionRef<void(Index)> work);
 
   // Within `work`, bodies are abandoned once one has stopped the rest, or `patience` has passed.
   // `blocked` are the calling thread's signals. Gives the first reason for stopping.

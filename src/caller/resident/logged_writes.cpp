@@ -1,5 +1,7 @@
 #include "caller/resident/logged_writes.hpp"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <ranges>
 
 namespace tarn::resident {
@@ -72,6 +74,9 @@ class alignas(128) FloatSums {
         std::memcpy(element, &total, is_narrow ? sizeof(float) : sizeof(double));
       }
     }
+  }
+
+  void clear() {
     sums_.clear();
     rests_.clear();
   }
@@ -146,6 +151,7 @@ void LoggedWrites::apply(const Copies& copies, std::span<const LoggedWrites> all
   std::size_t total = 0;
   for (const LoggedWrites& writes : all) total += writes.count;
   hands.share_out(std::ssize(all.front().parts_), total >= kEntriesWorthSharing, [&](Index part) {
+    const absl::Cleanup clear = [&] { sums[part].clear(); };
     for (const LoggedWrites& writes : all) apply_entries(copies, writes.parts_[part], sums[part]);
     sums[part].apply();
   });

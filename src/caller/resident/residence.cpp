@@ -55,11 +55,10 @@ bool Residence::may_hold(const loops::KnownArray& array) const {
   return Copy::can_hold(array) && !step_.step().unrepeatable.contains(array.spec.id);
 }
 
-// All that is held may have to be sent back, and the step must then still have room of its own.
+// All that is held may have to be sent back, and is then kept for a replay.
 bool Residence::has_room_for(std::size_t bytes) const {
   for (const Copy* copy : held_) bytes += Copy::most_bytes(*copy->array);
-  return bytes + sent_bytes_ <= premises_.memory_bytes &&
-         step_.chain().check_room(step_.step(), 2 * bytes + sent_bytes_).ok();
+  return bytes + sent_bytes_ <= premises_.memory_bytes;
 }
 
 Result<bool> Residence::run(Attempt& attempt, LoopRecord& loop, Index size,
@@ -76,8 +75,9 @@ Result<bool> Residence::run(Attempt& attempt, LoopRecord& loop, Index size,
     if (!has_read_hollow.ok()) return has_read_hollow;
     if (*has_read_hollow) continue;
     if (exit.need == Need::kNothing && note_reads()) {
-      attempt.apply(copies_, hands);
-      has_changes_ = true;
+      if (Status status = check_rights(); !status.ok()) return status;
+      if (Status status = change([&] { attempt.apply(copies_, hands); }); !status.ok())
+        return status;
       account.note_resident(loop, size, seconds_now() - began, in_parallel);
       return true;
     }
@@ -107,13 +107,47 @@ Result<bool> Residence::release_hollow_if_read() {
   return status.ok() ? Result<bool>(true) : status;
 }
 
+// A change that is left half done can't be taken back, so the step is then lost.
+Status Residence::change(absl::FunctionRef<void()> work) {
+  try {
+    work();
+    has_changes_ = true;
+    return {};
+  } catch (const std::bad_alloc&) {
+    drop_all();
+    const Status cause =
+        fault(Code::kInvalid,
+              "the program ran out of memory while it ran the step's loops itself. "
+              "Nothing was written. Lower program_memory in cluster.toml");
+    step_.chain().doom(step_.step(), cause);
+    return cause;
+  }
+}
+
+// A block was fetched ahead of need. A worker would ask for it only now, and might be refused.
+Status Residence::check_rights() {
+  if (unchecked_.empty()) return {};
+  store::Unchanged claim = step_.chain().claim(unchecked_);
+  const Result<Nothing> answer = program_.connection->ask(
+      [&](store::Client& store, auto done) { store.validate(std::move(claim), std::move(done)); });
+  if (answer.code() == Code::kDenied || is_outage(answer.status())) {
+    step_.chain().doom(step_.step(), answer.status());
+    return answer.status();
+  }
+  unchecked_.clear();
+  return {};
+}
+
 // So a cancelled program ends, and a step hears of its fate, as soon as with launches.
 Status Residence::keep_in_touch() {
-  if (held_.empty() || seconds_now() < in_touch_at_ + kLongestSilence) return {};
-  const auto answer = step_.chain().read_ahead(step_.step(), held_.front()->array->spec.slot,
-                                               {kOneElement}, ignore);
-  in_touch_at_ = seconds_now();
-  return answer.status();
+  if (seconds_now() < premises_.in_touch_at + kLongestSilence) return {};
+  Status status = held_.empty() ? program_.workers.check_cancelled_now()
+                                : step_.chain()
+                                      .read_ahead(step_.step(), held_.front()->array->spec.slot,
+                                                  {kOneElement}, ignore)
+                                      .status();
+  if (status.ok()) premises_.in_touch_at = seconds_now();
+  return status;
 }
 
 Status Residence::probe(const Account::Wants& wants) {
@@ -164,8 +198,8 @@ Result<bool> Residence::fetch(Slot slot, const LoopRecord& loop) {
   for (BlockNumber block = 0; found != known.end() && block < copy->states.size(); ++block)
     if (found->second.contains(block)) copy->states[block] = BlockState::kKnown;
   copy->is_all_known = std::ranges::count(copy->states, BlockState::kUnknown) == 0;
-  in_touch_at_ = seconds_now();
-  premises_.account.note_fetch(is_hollow ? 0 : copy->bytes(), in_touch_at_ - began);
+  premises_.in_touch_at = seconds_now();
+  premises_.account.note_fetch(is_hollow ? 0 : copy->bytes(), premises_.in_touch_at - began);
   held_.push_back((copies_[slot % flat::kWindows] = std::move(copy)).get());
   return true;
 }
@@ -193,6 +227,7 @@ bool Residence::note_read(Copy& copy, BlockNumber block) {
       !step_.chain().note_read(step_.step(), *copy.snapshot, copy.array->spec.id, block))
     return false;
   reads_[copy.array->spec.id].add(block);
+  if (RangeSet& one = unchecked_[copy.array->spec.id]; one.empty()) one.add(block);
   copy.states[block] = BlockState::kKnown;
   return true;
 }
@@ -219,28 +254,33 @@ void Residence::forget_reads() {
     std::ranges::replace(copy->states, BlockState::kJustRead, BlockState::kUnknown);
 }
 
-bool Residence::get(Slot slot, const layout::Region& region, std::span<std::byte> values) {
+// An element that the step has assigned owes nothing to the rest of its block.
+Result<bool> Residence::get(Slot slot, const layout::Region& region, std::span<std::byte> values) {
   Copy& copy = *find(slot);
-  if (!copy.is_all_known &&
+  const bool is_own = values.size() == copy.array->element_size &&
+                      copy.is_assigned(copy.array->layout.position_of(region.first));
+  if (!copy.is_all_known && !is_own &&
       !std::ranges::all_of(copy.array->layout.blocks_in(region),
                            [&](BlockNumber block) { return note_read(copy, block); }))
     return false;
+  if (Status status = check_rights(); !status.ok()) return status;
   layout::copy(copy.values.data(), {copy.extents, {region.first, region.extents}}, values.data(),
                layout::Selection::packed(region.extents), copy.array->element_size);
   return true;
 }
 
-void Residence::put(Slot slot, const layout::Region& region, Bytes values) {
+Status Residence::put(Slot slot, const layout::Region& region, Bytes values) {
   Copy& copy = *find(slot);
   const layout::Selection selection{copy.extents, {region.first, region.extents}};
-  std::vector<Touch> touches;
-  layout::for_each_row(selection, [&](Index position) {
-    copy.cut(position, region.extents[3], [&](const Touch& touch) { touches.push_back(touch); });
+  return change([&] {
+    std::vector<Touch> touches;
+    layout::for_each_row(selection, [&](Index position) {
+      copy.cut(position, region.extents[3], [&](const Touch& touch) { touches.push_back(touch); });
+    });
+    copy.note(touches);
+    layout::copy(values.data(), layout::Selection::packed(region.extents), copy.values.data(),
+                 selection, copy.array->element_size);
   });
-  copy.note(touches);
-  layout::copy(values.data(), layout::Selection::packed(region.extents), copy.values.data(),
-               selection, copy.array->element_size);
-  has_changes_ = true;
 }
 
 bool Residence::add(Slot slot, const Point4& index, Bits term) {
@@ -259,15 +299,19 @@ Status Residence::flush() {
   if (!has_changes_) return {};
   const exact::OwnArithmetic own_arithmetic;
   const Seconds began = seconds_now();
-  loops::Operation operation{loops::Operation::Writes{}};
+  loops::Operation operation{.kind = loops::Operation::Writes{}, .is_resident = true};
   auto& writes = std::get<loops::Operation::Writes>(operation.kind).blocks;
-  for (const Copy* copy : held_) {
-    const std::vector<BlockNumber> blocks = copy->changed_blocks();
-    const std::size_t earlier = writes.size();
-    writes.resize(earlier + blocks.size());
-    premises_.hands->share_out(std::ssize(blocks), true,
-                               [&](Index k) { writes[earlier + k] = copy->writes_to(blocks[k]); });
-  }
+  const Status listed = change([&] {
+    for (const Copy* copy : held_) {
+      const std::vector<BlockNumber> blocks = copy->changed_blocks();
+      const std::size_t earlier = writes.size();
+      writes.resize(earlier + blocks.size());
+      premises_.hands->share_out(std::ssize(blocks), true, [&](Index k) {
+        writes[earlier + k] = copy->writes_to(blocks[k]);
+      });
+    }
+  });
+  if (!listed.ok()) return listed;
   if (!writes.empty()) {
     const std::size_t bytes = operation.bytes();
     is_sending_ = true;
@@ -280,6 +324,21 @@ Status Residence::flush() {
   for (Copy* copy : held_) copy->forget_changes();
   has_changes_ = false;
   return {};
+}
+
+Status Residence::flush_before(const loops::Operation& operation) {
+  if (!has_changes_ || operation.is_resident) return {};
+  const auto is_held = [this](Slot slot) {
+    const loops::Arrays::Pointer array = program_.arrays.find(slot);
+    return !array || holds_id(array->spec.id);
+  };
+  if (const auto* sums = std::get_if<loops::Operation::Sums>(&operation.kind))
+    return is_held(sums->slot) ? flush() : Status{};
+  const auto* writes = std::get_if<loops::Operation::Writes>(&operation.kind);
+  const bool is_apart =
+      writes != nullptr && !writes->more &&
+      std::ranges::none_of(writes->blocks, is_held, &workspace::BlockWrites::slot);
+  return is_apart ? Status{} : flush();
 }
 
 Status Residence::release(Slot slot) {

@@ -12,6 +12,7 @@ struct Premises {
   const std::size_t memory_bytes;  // For copies.
   Account account;
   std::unique_ptr<Hands> hands;  // Null until an array is fetched.
+  Seconds in_touch_at = 0;       // With the cluster.
 };
 
 class Residence : public loops::HeldArrays {
@@ -41,10 +42,11 @@ class Residence : public loops::HeldArrays {
 
   bool holds(Slot slot) const override { return find(slot) != nullptr; }
   bool holds_id(ArrayId array) const override;
-  bool get(Slot slot, const layout::Region& region, std::span<std::byte> values) override;
-  void put(Slot slot, const layout::Region& region, Bytes values) override;
+  Result<bool> get(Slot slot, const layout::Region& region, std::span<std::byte> values) override;
+  Status put(Slot slot, const layout::Region& region, Bytes values) override;
   bool add(Slot slot, const Point4& index, Bits term) override;
   Status flush() override;
+  Status flush_before(const loops::Operation& operation) override;
   Status release(Slot slot) override;
   void note_run(const worker::Outcome& outcome) override;
   void drop_all() override;
@@ -60,6 +62,8 @@ class Residence : public loops::HeldArrays {
   bool note_read(Copy& copy, BlockNumber block);
   bool note_reads();
   void forget_reads();
+  Status change(absl::FunctionRef<void()> work);
+  Status check_rights();
   Status keep_in_touch();
   void drop(ArrayId array);
 
@@ -75,7 +79,7 @@ class Residence : public loops::HeldArrays {
   blocks::BlockSets reads_;
   std::set<ArrayId> once_hollow_;  // And then read.
   Launched launched_;
-  Seconds in_touch_at_ = 0;
+  blocks::BlockSets unchecked_;  // One block of each array that has new reads.
 };
 
 }  // namespace tarn::resident
