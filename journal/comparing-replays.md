@@ -1,0 +1,42 @@
+# Comparing a replay with the first run
+
+## The problem
+
+A replay runs a step's loops again, but not its function. If a body doesn't repeat itself, the function has gone on from
+values that the replay no longer has, and [a mixture was saved](bugs/replay-was-never-compared.md).
+
+A replay is a valid run if it would have shown the function the same things. Nothing else needs to agree: a step that
+draws noise and never looks at it may be replayed freely.
+
+## The design
+
+An array is *unrepeatable* in a step once a body that is not proved pure has written it, or one that read such an array.
+Tarn's own kernels repeat themselves, except the one that runs Dask's tasks.
+
+| what the function is shown | what is kept | what a replay must do |
+|---|---|---|
+| the result of a loop that writes nothing, an element or a box | a hash of the unrepeatable blocks that were read, taken at their homes | give those blocks the same hash at the same place |
+| the result of a `reduce` with a built-in operator, a `collect`, `for_lines`, `for_tiles` or an `on` that also writes | a hash of the result, without padding | give the same result |
+| a writing reduction's result by the user's operator, or a serial loop's variables | a hash of the unrepeatable blocks that it read or wholly overwrote | as in the first row |
+| a body's error | only the blocks that were read, as the workspace is of no further use | agree with a second replay |
+
+If it doesn't, a lone loop runs again, an exclusive step throws `tarn::Error`, and any other step throws `Conflict`.
+
+## Options that lost
+
+These were weighed by reading, and not built.
+
+- **Running the reading loops again, and comparing their results.** It costs a calm run nothing. But partial results
+  have padding and depend on the order of merging, so each kind of loop would need a canonical form, and a mistake would
+  turn an ordinary fault into a conflict. A reduction whose own last bits vary would conflict over data that was right.
+  A step would also keep every reading loop's arguments.
+- **Hashing all writes.** That costs every impure loop, even where nobody looks.
+- **Taking hashes only after a first loss,** as resumed loops do. The first fault would then fail every such step.
+
+## What it can't see
+
+- A loop in the third row whose result rests only on writes to parts of blocks that it never read. Another program may
+  change the rest of those blocks, so their hash proves nothing. Merging the replay's result would run the user's operator
+  while the runner is locked, and perhaps on a thread that is saving. (`loops/replay_differs_under_an_own_operator`, expected to fail)
+- With clang, a result that is a struct with floating-point members or padding, in the second row.
+- Printed text is not compared. The manual already says that a body may run more than once.
