@@ -18,5 +18,4 @@ and fail. Other names are not held up.
 **Options that lost.** Showing the name until the drop has ended would contradict a handle that has already failed. Starting the drop sooner only
 narrows the gap.
 
-**What stays.** The groups drop an array one by one. So a handle can fail on one block and then work on another, until the removal ends or somebody
-looks at the name.
+**What stayed.** A handle could fail on one block and then work on another. That was [fixed later](read-succeeded-after-a-removal-was-seen.md).

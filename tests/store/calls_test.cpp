@@ -54,6 +54,33 @@ TEST_F(StoreCalls, TheCatalogFinishesTheRemovalOfADeadCaller) {
   EXPECT_EQ(get(connect(), array, kCalledGroup).code(), Code::kNotFound);
 }
 
+TEST_F(StoreCalls, NoGroupServesAnArrayOnceACallHasFoundItRemoved) {
+  const Caller ann = connect();
+  const Caller remover = connect();
+  world.network().straggling = 0.3;
+  world.network().straggler_delay = 20ms;
+  const std::vector<std::function<Code(ArrayId)>> calls{
+      [&](ArrayId array) { return get(ann, array, kCalledGroup).code(); },
+      [&](ArrayId array) { return add(ann, array, kCalledGroup, 1).code(); },
+      [&](ArrayId array) { return fill(ann, array, kCalledGroup, 1).code; },
+      [&](ArrayId array) {
+        return run(ann, &Client::lock, Scope{{array, {kCalledGroup}}}).code();
+      },
+      [&](ArrayId array) {
+        return run(ann, &Client::snapshot, Scope{{array, {kCalledGroup}}}, blocks::HandleLengths{},
+                   std::nullopt)
+            .code();
+      }};
+  for (std::size_t round = 0; round < 200; ++round) {
+    const ArrayId array = create(ann, std::to_string(round));
+    remover.client.remove(std::to_string(round), [](const Result<bool>&) {});
+    Code code = Code::kOk;
+    while (code == Code::kOk) code = calls[round % calls.size()](array);
+    ASSERT_EQ(code, Code::kNotFound);
+    ASSERT_EQ(get(ann, array, GroupId{1}).code(), Code::kNotFound) << "round " << round;
+  }
+}
+
 TEST_F(StoreCalls, CallsApplyOnceOnANetworkThatLosesAndDuplicates) {
   const Caller ann = connect();
   const ArrayId array = create(ann, "counter");

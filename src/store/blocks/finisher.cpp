@@ -1,6 +1,5 @@
 #include "store/blocks/finisher.hpp"
 
-#include "store/catalog/gather.hpp"
 #include "store/catalog/protocol.hpp"
 
 namespace tarn::blocks {
@@ -126,13 +125,11 @@ void Finisher::end_replacement(const CallId& id, const BlockSets& held) {
     if (!settled.ok() && settled.code() != Code::kExpired) return release(false, settled.status());
     // The catalog remembers an outcome for as long as any group may need it.
     const bool commit = settled.ok() && *settled;
-    const auto one_done = catalog::gather(held.size() + 1, std::bind_front(release, commit));
-    for (const auto& [array, blocks] : held) {
-      self->replica_->node().router.call(
-          catalog::FinishRemoval{array},
-          [one_done](const Result<Nothing>& finished) { one_done(finished.status()); });
-    }
-    one_done({});
+    if (held.empty()) return release(commit, {});
+    catalog::FinishRemoval request;
+    for (const auto& [array, blocks] : held) request.arrays.push_back(array);
+    self->replica_->node().router.call(
+        request, [=](const Result<Nothing>& finished) { release(commit, finished.status()); });
   });
 }
 

@@ -57,14 +57,14 @@ void Janitor::spread_doubts(Done<> done) {
               });
 }
 
-void Janitor::finish_removal(ArrayId array, Done<> done) {
+void Janitor::finish_removal(std::vector<ArrayId> arrays, Done<> done) {
   // An unconfirmed leader might not have heard of the removal, and take it for finished.
-  replica_.confirm([this, array, done = std::move(done)](const Result<Nothing>& confirmed) {
-    if (!confirmed.ok() || !replica_.state().directory().dropping().contains(array)) {
-      return done(confirmed);
-    }
-    drop_everywhere(array);
-    waiting_[array].push_back(done);
+  replica_.confirm([this, arrays = std::move(arrays),
+                    done = std::move(done)](const Result<Nothing>& confirmed) mutable {
+    if (!confirmed.ok()) return done(confirmed);
+    const auto& dropping = replica_.state().directory().dropping();
+    std::erase_if(arrays, [&](ArrayId array) { return !dropping.contains(array); });
+    await_removals(arrays, [done](const Status& dropped) { done(result_of(dropped)); });
   });
 }
 

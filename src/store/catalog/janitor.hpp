@@ -17,7 +17,7 @@ class Janitor {
   Janitor(net::Transport& transport, Replica& replica, const MapCache& cache, Arbiter& arbiter);
 
   // Does what a FinishRemoval message asks.
-  void finish_removal(ArrayId array, Done<> done);
+  void finish_removal(std::vector<ArrayId> arrays, Done<> done);
 
   // Gives a callback that passes its result on only once every group has dropped these arrays,
   // which are being dropped now. It gives kNoMajority if one has not within a few seconds.

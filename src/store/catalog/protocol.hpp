@@ -479,15 +479,15 @@ struct WithdrawClaim {
   TARN_FIELDS(array, transaction)
 };
 
-// Succeeds once every group has dropped a removed array. kBusy, naming the silent nodes, if some
-// group could not do so within a few seconds.
+// Succeeds once every group has dropped those of the arrays that are removed. kBusy, naming the
+// silent nodes, if some group could not do so within a few seconds.
 struct FinishRemoval {
   static constexpr net::Method kMethod = 406;
   static constexpr net::Lane kLane = net::Lane::kControl;
   using Reply = Nothing;
   static constexpr GroupId group = kCatalogGroup;
-  ArrayId array{};
-  TARN_FIELDS(array)
+  std::vector<ArrayId> arrays;
+  TARN_FIELDS(arrays)
 };
 
 // From the operator, after a loss. The catalog compares its arrays with the blocks that the groups

@@ -317,7 +317,7 @@ struct Service::Parts {
         });
     net::serve<FinishRemoval>(transport,
                               [this](const net::Caller&, FinishRemoval request, auto done) {
-                                janitor.finish_removal(request.array, done);
+                                janitor.finish_removal(std::move(request.arrays), done);
                               });
   }
 

@@ -163,23 +163,14 @@ void Calls::send_edit(const CallId& call, catalog::Edit edit, const Done<catalog
       catalog::Change{.call = call, .edit = std::move(edit)},
       [=, this](const Result<catalog::Outcome>& outcome) {
         if (outcome.ok() && !outcome->status.ok()) return done(outcome->status);
-        if (!outcome.ok()) return done(outcome);
-        finish_removals(
-            removes ? std::vector{outcome->array} : replaced,
+        if (!outcome.ok() || (!removes && replaced.empty())) return done(outcome);
+        cluster_.call(
+            catalog::FinishRemoval{removes ? std::vector{outcome->array} : replaced},
             [=, this](const Result<Nothing>& dropped) {
               done(dropped.ok() ? outcome : leave_unknown(call, dispersal, dropped.status()));
             });
       },
       dispersal);
-}
-
-void Calls::finish_removals(std::vector<ArrayId> arrays, const Done<>& done) {
-  if (arrays.empty()) return done(Nothing{});
-  const catalog::FinishRemoval last{arrays.back()};
-  arrays.pop_back();
-  cluster_.call(last, [=, this](const Result<Nothing>& dropped) {
-    dropped.ok() ? finish_removals(arrays, done) : done(dropped);
-  });
 }
 
 void Calls::settle(const CallId& call, Done<bool> done) {

@@ -28,8 +28,6 @@ class Calls {
 
  private:
   void send_edit(const CallId& call, catalog::Edit edit, const Done<catalog::Outcome>& done);
-  // Waits until no handle on them works.
-  void finish_removals(std::vector<ArrayId> arrays, const Done<>& done);
   template <class Message>
   void send_once(Message message, Done<typename Message::Reply> done,
                  const std::optional<Dispersal>& dispersal = {});

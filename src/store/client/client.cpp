@@ -11,6 +11,7 @@
 #include "store/client/committer.hpp"
 #include "store/client/confirming.hpp"
 #include "store/client/copier.hpp"
+#include "store/client/removals.hpp"
 #include "store/client/replicas.hpp"
 #include "store/client/snapshots.hpp"
 #include "store/client/staging.hpp"
@@ -259,7 +260,7 @@ void Client::drain_members(std::set<NodeId> drained, Done<> done) {
 void Client::refresh_map(Done<> done) { parts_->cluster.refresh_map(std::move(done)); }
 
 void Client::element(GroupId group, blocks::ElementOp op, Done<blocks::Bits> done) {
-  parts_->calls.element(group, op, std::move(done));
+  parts_->calls.element(group, op, after_removals(parts_->cluster, {op.array}, std::move(done)));
 }
 
 void Client::element_in(const layout::Layout& layout, blocks::ElementOp op,
@@ -295,7 +296,8 @@ void Client::list_jobs(Done<catalog::JobRecords> done) {
 
 void Client::snapshot(const Scope& scope, const blocks::HandleLengths& lengths,
                       std::optional<CallId> locks, Done<Snapshot> done) {
-  parts_->snapshots.take(scope, lengths, locks, std::move(done));
+  parts_->snapshots.take(scope, lengths, locks,
+                         after_removals(parts_->cluster, arrays_in(scope), std::move(done)));
 }
 
 void Client::set_snapshots_class(ProgramClass program_class) {
@@ -314,10 +316,12 @@ void Client::free_space(ProgramClass program_class, std::uint32_t readers, Done<
 void Client::announce_snapshots() { parts_->leases.announce_snapshots(); }
 
 void Client::lock(Scope scope, Done<Locks> done) {
+  done = after_removals(parts_->cluster, arrays_in(scope), std::move(done));
   parts_->locker.lock(std::move(scope), false, std::move(done));
 }
 
 void Client::lock_briefly(Scope scope, Done<Locks> done) {
+  done = after_removals(parts_->cluster, arrays_in(scope), std::move(done));
   parts_->locker.lock(std::move(scope), true, std::move(done));
 }
 
@@ -328,7 +332,8 @@ void Client::confirm_locks(const CallId& id, Done<> done) {
 void Client::read(GroupId group, LogIndex at, ArrayId array,
                   std::vector<blocks::BlockWanted> wanted,
                   Done<std::vector<blocks::BlockContents>> done) {
-  parts_->replicas.read({group, at, array, std::move(wanted)}, std::move(done));
+  parts_->replicas.read({group, at, array, std::move(wanted)},
+                        after_removals(parts_->cluster, {array}, std::move(done)));
 }
 
 void Client::read_in(const layout::Layout& layout, LogIndex at, ArrayId array,
@@ -343,10 +348,11 @@ void Client::read_in(const layout::Layout& layout, LogIndex at, ArrayId array,
 
 void Client::validate(Unchanged claim, Done<> done) {
   const auto asked = std::make_shared<const Unchanged>(inherited(std::move(claim), map()));
-  parts_->snapshots.validate(*asked,
-                             [this, asked, done = std::move(done)](const Result<Nothing>& holds) {
-                               holds.code() == Code::kSplit ? validate(*asked, done) : done(holds);
-                             });
+  parts_->snapshots.validate(
+      *asked, [this, asked, done = std::move(done)](const Result<Nothing>& holds) {
+        if (holds.code() == Code::kSplit) return validate(*asked, done);
+        after_removals(parts_->cluster, arrays_in(asked->blocks), done)(holds);
+      });
 }
 
 Transaction Client::begin(GroupId home, std::string name) {

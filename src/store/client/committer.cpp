@@ -7,6 +7,7 @@
 #include "store/catalog/hidden_names.hpp"
 #include "store/client/call_text.hpp"
 #include "store/client/claims.hpp"
+#include "store/client/removals.hpp"
 #include "store/client/staging.hpp"
 
 namespace tarn::store {
@@ -116,6 +117,7 @@ void Committer::commit(Commit commit, Done<> done) {
   commit.step.name = name;
   commit.reads = coarsened(commit.reads);
   add_arrays_shown(commit);
+  done = after_removals(cluster_, {commit.arrays.begin(), commit.arrays.end()}, std::move(done));
   Duration busy_for{};
   if (!commit.reads.own.empty()) busy_for = kInsistence;
   if (commit.locks) busy_for = kInsistenceWithLocks;
