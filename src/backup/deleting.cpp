@@ -38,7 +38,8 @@ class Sweep {
 
   Status remove(const os::Path& path) {
     const os::Path name = path.filename();
-    if (!token_in(name) && !token_in(name, kManifestPrefix) && name != kPulse && name != kBegun &&
+    if (!token_in(name) && !token_in(name, kManifestPrefix) && !token_in(name, kTwinPrefix) &&
+        name != kTwinOfManifest && name != kPulse && name != kBegun &&
         path != manifest_of(number_of(name)))
       return {};
     {  // NFS only renames a file that is open.
@@ -120,7 +121,8 @@ Result<std::uint64_t> Folder::prune(const order::Prune& order) const {
   if (const auto found = survey_as_seen(order); !found.ok()) return found.status();
   if (Status settled = settle_through(order.through); !settled.ok()) return settled;
   std::set<os::Path> needed{data_of(order.through) / kBegun};
-  for (const FileId& file : order.needed) needed.insert(path_of(file));
+  for (const FileId& file : order.needed) needed.insert({path_of(file), twin_of(file)});
+  for (const auto& [backup, checksum] : order.kept) needed.insert(twin_of(backup));
   Sweep sweep(tree_, std::move(needed));
   for (const auto& [backup, checksum] : order.removed)
     if (Status removed = sweep.remove(manifest_of(backup)); !removed.ok()) return removed;

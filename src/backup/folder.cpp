@@ -7,6 +7,9 @@
 namespace tarn::backup {
 namespace {
 
+// From this format on, each file that many arrays depend on is written twice.
+constexpr std::uint32_t kFormatWithTwins = 4;
+
 template <class T>
 Result<T> naming(const std::string& file, Result<T> result) {
   if (result.ok()) return result;
@@ -21,6 +24,18 @@ Status unshared(const std::string& what) {
 }
 
 std::string heir_prefix(Number backup) { return name_of_backup(backup) + '-'; }
+
+Status of_another() { return fault(Code::kCorrupt, "is the manifest of another backup"); }
+
+bool is_intact(const File& file) { return std::ranges::all_of(file.blobs, &storage::Blob::intact); }
+
+// A backup writes all parts of its catalog itself, and borrows only from earlier ones.
+bool can_be_of(const Manifest& manifest, Number backup) {
+  return std::ranges::all_of(manifest.later.parts,
+                             [&](const FileId& part) { return part.backup == backup; }) &&
+         std::ranges::all_of(manifest.indices,
+                             [&](const auto& index) { return index.second.backup <= backup; });
+}
 
 }  // namespace
 
@@ -172,10 +187,14 @@ Status Folder::check_begun(const order::Attempt& attempt) const {
 
 Status Folder::finish(const order::Attempt& attempt, const Blobs& manifest) const {
   if (Status begun = check_begun(attempt); !begun.ok()) return begun;
-  const os::Path draft = claim_of(attempt) / with_token(kManifestPrefix, new_token());
-  Status status = tree_.write_new_file(draft, encode_file(manifest));
-  if (status.ok()) status = tree_.rename(draft, manifest_of(attempt.number));
-  return status.ok() ? tree_.sync_folder(kManifests) : status;
+  for (const os::Path& path : {twin_of(attempt.number), manifest_of(attempt.number)}) {
+    const os::Path draft = claim_of(attempt) / with_token(kManifestPrefix, new_token());
+    Status status = tree_.write_new_file(draft, encode_file(manifest));
+    if (status.ok()) status = tree_.rename(draft, path);
+    if (status.ok()) status = tree_.sync_folder(path.parent_path());
+    if (!status.ok()) return status;
+  }
+  return {};
 }
 
 Status Folder::note_heir(const Heir& heir) const {
@@ -199,42 +218,91 @@ Result<FileId> Folder::write(const order::Attempt& attempt, GroupId group,
   return file;
 }
 
+Result<FileId> Folder::write_twice(const order::Attempt& attempt, GroupId group,
+                                   const Blobs& blobs) const {
+  Result<FileId> file = write(attempt, group, blobs);
+  if (!file.ok()) return file;
+  const os::Path twin = twin_of(*file);
+  Status status = tree_.write_new_file(twin, encode_file(blobs));
+  if (status.ok()) status = tree_.sync_folder(twin.parent_path());
+  if (!status.ok()) return Status{Code::kIo, status.message};
+  return file;
+}
+
+bool Folder::has_twin(const FileId& file) const { return tree_.has(twin_of(file)); }
+
+Status Folder::check_twins(const FileId& file) const {
+  for (const os::Path& path : {path_of(file), twin_of(file)}) {
+    const Result<File> read = read_file(path, file.digest);
+    if (!read.ok()) return read.status();
+    if (!is_intact(*read)) return naming<File>(tree_.name_of(path), damaged()).status();
+    if (read->version < kFormatWithTwins) break;
+  }
+  return {};
+}
+
 Result<OpenFile> Folder::open_file(const os::Path& path) const {
   Result<OpenFile> file = tree_.open_file(path);
   if (file.code() != Code::kNotFound) return file;
   return fault(Code::kCorrupt, "{} is missing", tree_.name_of(path));
 }
 
+// The twin lies among the backup's own files, so it decides. It may outlast a pruned manifest.
 order::ReadManifest::Reply Folder::read_manifest(Number backup) const {
-  const Result<OpenFile> opened = open_file(manifest_of(backup));
+  order::ReadManifest::Reply first = read_manifest(manifest_of(backup), backup);
+  order::ReadManifest::Reply twin = read_manifest(twin_of(backup), backup);
+  if (!twin.damage.ok() || tree_.find(manifest_of(backup)).code == Code::kNotFound) {
+    if (first.manifest.format.version >= kFormatWithTwins) first.flaw = twin.damage;
+    return first;
+  }
+  twin.flaw = first.damage;
+  if (std::exchange(twin.checksum, first.checksum) != first.checksum && first.damage.ok())
+    twin.flaw = naming<File>(tree_.name_of(manifest_of(backup)), of_another()).status();
+  return twin;
+}
+
+order::ReadManifest::Reply Folder::read_manifest(const os::Path& path, Number backup) const {
+  const Result<OpenFile> opened = open_file(path);
   const Result<Buffer> bytes = opened.ok() ? opened->read_all() : opened.status();
   if (!bytes.ok()) return {.damage = bytes.status()};
   const std::uint64_t checksum = storage::checksum_of(bytes->bytes());
   const Result<File> file = decode_file(*bytes);
   Result<Manifest> manifest =
       naming(opened->name(), file.ok() ? decode_manifest(*file) : file.status());
+  if (manifest.ok() && !can_be_of(*manifest, backup))
+    manifest = naming<Manifest>(opened->name(), of_another());
   if (!manifest.ok()) return {.checksum = checksum, .damage = manifest.status()};
   return {std::move(*manifest), checksum};
 }
 
-Result<File> Folder::read_file(const FileId& file) const {
-  const Result<OpenFile> opened = open_file(path_of(file));
+Result<File> Folder::read_file(const os::Path& path, std::uint64_t digest) const {
+  const Result<OpenFile> opened = open_file(path);
   const Result<Buffer> bytes = opened.ok() ? opened->read_all() : opened.status();
   if (!bytes.ok()) return bytes.status();
   Result<File> decoded = decode_file(*bytes);
-  if (decoded.ok() && digest_of(decoded->blobs, decoded->version) == file.digest) return decoded;
+  if (decoded.ok() && digest_of(decoded->blobs, decoded->version) == digest) return decoded;
   return naming<File>(opened->name(), damaged());
 }
 
+Result<File> Folder::read_either(const FileId& file) const {
+  Result<File> first = read_file(path_of(file), file.digest);
+  if (first.ok() && is_intact(*first)) return first;
+  Result<File> twin = read_file(twin_of(file), file.digest);
+  if (!twin.ok()) return !first.ok() && twin.code() == Code::kIo ? twin : first;
+  for (std::size_t k = 0; first.ok() && k < twin->blobs.size(); ++k)
+    if (!twin->blobs[k].intact()) twin->blobs[k] = first->blobs.at(k);
+  return twin;
+}
+
 Result<Blobs> Folder::read(const FileId& file) const {
-  Result<File> read = read_file(file);
+  Result<File> read = read_either(file);
   if (!read.ok()) return read.status();
-  if (std::ranges::all_of(read->blobs, &storage::Blob::intact)) return std::move(read->blobs);
+  if (is_intact(*read)) return std::move(read->blobs);
   return naming<Blobs>(tree_.name_of(path_of(file)), damaged());
 }
 
 Result<BlockIndex> Folder::read_index(const FileId& file, const ArrayFilter& wanted) const {
-  const Result<File> read = read_file(file);
+  const Result<File> read = read_either(file);
   if (!read.ok()) return read.status();
   return naming(tree_.name_of(path_of(file)), decode_index(*read, wanted));
 }
@@ -246,6 +314,7 @@ Result<Pack> Folder::open_pack(const FileId& file) const {
 }
 
 Status Folder::check(const FileId& file, bool only_size) const {
+  if (file.group == kCatalogGroup) return check_twins(file);
   const Result<Pack> pack = open_pack(file);
   if (!pack.ok()) return pack.status();
   return only_size ? pack->check_size() : pack->check();

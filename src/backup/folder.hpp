@@ -30,7 +30,14 @@ class Folder {
   Status check_begun(const order::Attempt& attempt) const;
   // The file is durable on return.
   Result<FileId> write(const order::Attempt& attempt, GroupId group, const Blobs& blobs) const;
+  // The same, with a twin.
+  Result<FileId> write_twice(const order::Attempt& attempt, GroupId group,
+                             const Blobs& blobs) const;
+  bool has_twin(const FileId& file) const;
+  // Fails unless both are whole, or the file is and its format has no twins.
+  Status check_twins(const FileId& file) const;
 
+  // These two take from the twin what the file lacks.
   Result<Blobs> read(const FileId& file) const;
   Result<BlockIndex> read_index(const FileId& file, const ArrayFilter& wanted = nullptr) const;
   Result<Pack> open_pack(const FileId& file) const;
@@ -47,8 +54,10 @@ class Folder {
   Status plant(const os::Path& path, const os::Path& file, const os::Path& subfolder = {}) const;
   bool has_pulse(Number backup) const;
   Result<OpenFile> open_file(const os::Path& path) const;
-  // Its blobs may not be intact.
-  Result<File> read_file(const FileId& file) const;
+  // Their blobs may not be intact.
+  Result<File> read_file(const os::Path& path, std::uint64_t digest) const;
+  Result<File> read_either(const FileId& file) const;
+  order::ReadManifest::Reply read_manifest(const os::Path& path, Number backup) const;
 
   Result<std::vector<Tree::Entry>> claims_on(Number backup) const;
   // Afterwards each backup up to this one is either complete, or never will be. It needs no room.

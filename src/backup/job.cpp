@@ -23,7 +23,7 @@ auto perform(Job& job, const order::Begin& order) {
 }
 
 auto perform(Job& job, const order::SavePart& order) {
-  return job.folder().write(order.attempt, kCatalogGroup, {order.part});
+  return job.folder().write_twice(order.attempt, kCatalogGroup, {order.part});
 }
 
 auto perform(Job& job, const order::ReadPart& order) { return job.folder().read(order.part); }
@@ -44,14 +44,16 @@ bool may_be_own(const Job& job, const Status& failure) {
 Result<order::ReadManifest::Reply> perform(Job& job, const order::ReadManifest& order) {
   order::ReadManifest::Reply reply = job.folder().read_manifest(order.number);
   if (may_be_own(job, reply.damage)) return reply.damage;
+  if (may_be_own(job, reply.flaw)) return reply.flaw;
   return reply;
 }
 
 Result<order::ListPacks::Reply> perform(Job& job, const order::ListPacks& order) {
   Result<BlockIndex> index = job.folder().read_index(order.index);
-  if (may_be_own(job, index.status())) return index.status();
-  if (!index.ok()) return order::ListPacks::Reply{.damage = index.status()};
-  return order::ListPacks::Reply{std::move(index->packs)};
+  const Status damage = index.ok() ? job.folder().check_twins(order.index) : index.status();
+  if (may_be_own(job, damage)) return damage;
+  return order::ListPacks::Reply{index.ok() ? std::move(index->packs) : std::vector<FileId>{},
+                                 damage};
 }
 
 Result<order::CheckPacks::Reply> perform(Job& job, const order::CheckPacks& order) {

@@ -5,8 +5,10 @@
 //   data/N/begun         keeps the number from being taken again
 //   data/N/by-TOKEN/     the *claim* of the attempt that has the number. Its manifest is written
 //                        here first, so once the claim is removed the attempt can't finish
+//   data/N/manifest      the manifest's *twin*, which has the same bytes
 //   data/N/pulse         keeps changing while that runs
 //   data/N/GROUP/TOKEN   the packs and indices that it wrote, which later backups may use too
+//   data/N/GROUP/twin-TOKEN  the twin of an index, or of a part of the catalog
 //   data/new-TOKEN/      is about to be renamed
 //   heirs/N-AUTHOR       that cluster was filled from another, whose newest backup was N
 #pragma once
@@ -28,6 +30,8 @@ inline constexpr const char* kPulse = "pulse";
 inline constexpr const char* kClaimPrefix = "by-";
 inline constexpr const char* kDraftPrefix = "new-";
 inline constexpr const char* kManifestPrefix = "manifest-";
+inline constexpr const char* kTwinOfManifest = "manifest";
+inline constexpr const char* kTwinPrefix = "twin-";
 
 inline std::uint64_t new_token() {
   std::random_device device;
@@ -67,6 +71,12 @@ inline os::Path claim_of(const order::Attempt& attempt) {
 
 inline os::Path path_of(const FileId& file) {
   return data_of(file.backup) / std::to_string(number(file.group)) / with_token("", file.token);
+}
+
+inline os::Path twin_of(Number backup) { return data_of(backup) / kTwinOfManifest; }
+
+inline os::Path twin_of(const FileId& file) {
+  return path_of(file).replace_filename(with_token(kTwinPrefix, file.token));
 }
 
 }  // namespace tarn::backup

@@ -62,7 +62,8 @@ struct SaveGroup {
     Status lack;
     std::uint64_t bytes = 0;
     std::uint64_t written_bytes = 0;
-    TARN_FIELDS(index, lack, bytes, written_bytes)
+    std::optional<ArrayId> unreadable;  // No replica has one of its blocks, so nothing was saved.
+    TARN_FIELDS(index, lack, bytes, written_bytes, unreadable)
   };
   Attempt attempt;
   GroupId group{};
@@ -106,13 +107,14 @@ struct ReadManifest {
     Manifest manifest;
     std::uint64_t checksum = 0;  // Of its file, whole or not.
     Status damage;
-    TARN_FIELDS(manifest, checksum, damage)
+    Status flaw;  // Of the file or its twin, if the other is whole.
+    TARN_FIELDS(manifest, checksum, damage, flaw)
   };
   Number number = 0;
   TARN_FIELDS(number)
 };
 
-// Gives an index's packs, or else what is wrong with it.
+// Gives an index's packs if they can be read, and what is wrong with it or its twin.
 struct ListPacks {
   struct Reply {
     std::vector<FileId> packs;

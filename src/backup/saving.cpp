@@ -30,19 +30,22 @@ class GroupSaver {
     borrow_from_base();
     find_changes();
     Status status = for_each_array(&GroupSaver::save_changes);
+    if (reply_.unreadable) return reply_;
     if (status.ok()) status = start_writing();
     if (status.ok()) status = finish_writing();
     if (!status.ok()) return status;
 
     fill_index();
-    if (base_ && base_->packs == index_.packs && base_->blocks == index_.blocks) {
+    if (base_ && base_->packs == index_.packs && base_->blocks == index_.blocks &&
+        job_.folder().has_twin(*order_.base)) {
       reply_.index = *order_.base;
       return reply_;
     }
-    const Result<FileId> file = write(encode_index(index_));
+    const Result<FileId> file =
+        job_.folder().write_twice(order_.attempt, order_.group, encode_index(index_));
     if (!file.ok()) return file.status();
     reply_.index = *file;
-    reply_.written_bytes += file->bytes;
+    reply_.written_bytes += 2 * file->bytes;
     return reply_;
   }
 
@@ -153,6 +156,7 @@ class GroupSaver {
                                std::move(done));
       });
       if (read.code() == Code::kNotFound && !std::exchange(holds_removed_, true)) continue;
+      if (read.code() == Code::kCorrupt) reply_.unreadable = array.id;
       if (!read.ok()) return read.status();
       for (std::size_t k = 0; k < read->size(); ++k) {
         if (Status added = add({array.id, wanted[k].block}, (*read)[k]); !added.ok()) return added;

@@ -228,16 +228,19 @@ def test_damage_is_named_and_never_restored(up: Up, tmp_path: Path) -> None:
     old, new = up(3), up(3)
     old.python(MAKE_NOISE)
     old.tarn("backup", tmp_path)
-    index, pack = files_in(tmp_path / "data/000001/0")
+    *indices, pack = files_in(tmp_path / "data/000001/0")
+    manifests = [tmp_path / "manifests/000001", tmp_path / "data/000001/manifest"]
     nothing = new.tarn("ls")
-    for path in (tmp_path / "manifests/000001", index, pack):
-        whole = path.read_bytes()
+    for twins in (manifests, sorted(indices), [pack]):
+        whole = twins[0].read_bytes()
         for contents in (whole[:-1], whole[:-9] + bytes([whole[-9] ^ 1]) + whole[-8:]):
-            path.write_bytes(contents)
-            assert str(path) in old.tarn("backup", tmp_path, "--verify", code=1)
-            assert str(path) in new.tarn("restore", tmp_path, code=1)
+            for path in twins:
+                path.write_bytes(contents)
+            assert str(twins[0]) in old.tarn("backup", tmp_path, "--verify", code=1)
+            assert str(twins[0]) in new.tarn("restore", tmp_path, code=1)
             assert new.tarn("ls") == nothing
-        path.write_bytes(whole)
+        for path in twins:
+            path.write_bytes(whole)
     pack.unlink()
     assert "Nothing was deleted" in old.tarn("backup", tmp_path, "--prune", 1, code=1)
     old.tarn("backup", tmp_path)

@@ -20,7 +20,7 @@ Result<std::set<std::string>> Inspection::find_damage(const Shelf& shelf, backup
   for (const auto& [group, index] : one.manifest.indices) indices.push_back({index});
   const auto listed = crew_.run_all(indices);
   if (!listed.ok()) return listed.status();
-  std::set<std::string> findings;
+  std::set<std::string> findings{one.flaw.message};
   std::set packs(one.manifest.later.parts.begin(), one.manifest.later.parts.end());
   for (std::size_t k = 0; k < indices.size(); ++k) {
     const backup::order::ListPacks::Reply& reply = (*listed)[k];

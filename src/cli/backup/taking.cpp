@@ -110,12 +110,23 @@ class BackupRun {
     lack_ = {};
     for (std::size_t k = 0; k < orders.size(); ++k) {
       const backup::order::SaveGroup::Reply& reply = (*replies)[k];
+      if (reply.unreadable) return has_lost_block(*reply.unreadable);
       manifest_.indices[orders[k].group] = reply.index;
       manifest_.bytes += reply.bytes;
       written_bytes_ += reply.written_bytes;
       if (!reply.lack.ok()) lack_ = reply.lack;
     }
     return {};
+  }
+
+  Status has_lost_block(ArrayId id) const {
+    const std::vector<catalog::ArrayInfo>& arrays = manifest_.contents.arrays;
+    const auto array = std::ranges::find(arrays, id, &catalog::ArrayInfo::id);
+    TARN_CHECK(array != arrays.end());
+    return fault(Code::kCorrupt,
+                 "\"{}\" of {} has a block that no replica can read, so no backup can hold it. "
+                 "Overwrite or remove that array",
+                 array->name, array->owner.empty() ? "the operator" : array->owner);
   }
 
   Status save_contents() {
@@ -132,7 +143,7 @@ class BackupRun {
     }
     auto parts = crew_.run_all(orders);
     if (parts.ok()) manifest_.later.parts = std::move(*parts);
-    written_bytes_ += bytes.size();
+    written_bytes_ += 2 * bytes.size();
     return parts.status();
   }
 
@@ -142,7 +153,7 @@ class BackupRun {
     if (const auto finished = crew_.run(order); !finished.ok()) return finished.status();
     fmt::print("Backup {} holds {}, {} encoded, as of {}. Wrote {} in {:.1f} s.\n", attempt_.number,
                count_of(manifest_.later.arrays), format_bytes(manifest_.bytes), time_of(manifest_),
-               format_bytes(written_bytes_ + order.manifest.front().bytes.size()),
+               format_bytes(written_bytes_ + 2 * order.manifest.front().bytes.size()),
                std::chrono::duration<double>(crew_.loop().now() - began_).count());
     return {};
   }

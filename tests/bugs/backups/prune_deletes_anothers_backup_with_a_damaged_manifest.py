@@ -13,11 +13,13 @@ prepare(new, "save('b', 1)")
 def attempt(folder: str, flip: int) -> tuple[bool, str]:
     for cluster in lost, new:
         must(TARN, "backup", folder, env=cluster.env)
-    manifest = min(file for file in Path(folder).glob("manifests/*") if file.is_file())
-    whole = manifest.read_bytes()
-    manifest.write_bytes(whole[:-1] + bytes([whole[-1] ^ flip]))
+    twins = Path(folder, "manifests/000001"), Path(folder, "data/000001/manifest")
+    whole = twins[0].read_bytes()
+    for manifest in twins:
+        manifest.write_bytes(whole[:-1] + bytes([whole[-1] ^ flip]))
     pruned = new.tarn("backup", folder, "--prune", 1)
-    manifest.write_bytes(whole)
+    for manifest in twins:
+        manifest.write_bytes(whole)
     restored = new.tarn("restore", folder, "a", "--backup", 1, "--as", folder)
     return restored.returncode == 0, f"{pruned.stdout} With the manifest mended: {restored.stderr}"
 
