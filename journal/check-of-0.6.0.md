@@ -3,6 +3,8 @@
 A model that wrote none of the code extended the promises' kit, and ran it on four cores of its own. **It found no loss, wrong answer or hang.**
 Two steps failed needlessly, and some legs broke limits on waiting. Each run is below, and none was repeated to make it pass.
 
+The kit had [a hole](hole-in-the-promises-kit.md), so its verdicts on models are weaker than they say.
+
 ## What the kit gained
 
 - **Callers** whose results are compared, bit for bit, with a serial copy: lines, tiles, temporaries, scans, selections, sorts, scattered minima and maxima, resident steps,

@@ -12,4 +12,4 @@
 
 **Cost.** 32 bytes for each array in each index.
 
-**Left.** An index that is missing, cut short or damaged in its headers still stops all its arrays, as a damaged manifest does. Only a second copy would help.
+**Left.** An index that is missing, cut short or damaged in its headers still stops all its arrays, as a damaged manifest does. Only a second copy would help, which [came later](one-damaged-file-stopped-a-restore.md).
