@@ -1,7 +1,6 @@
 """A for_lines that has to copy its input into better blocks ends while another program keeps writing that input."""
 
 import os
-import subprocess
 import time
 
 from rig import Cluster, program, undecided, verdict
