@@ -18,4 +18,4 @@ one loop had filled held both days' values.
 | making the check at every start | one node that lags and one that is rolled back look the same, and must resume by themselves |
 
 **What stays unseen.** A group whose stores are all older looks idle. So it serves while the others wait, and an array with no block in those is not put in doubt.
-Nothing is noticed unless some group has a newer store and mostly older ones, or if the logs are from before origins.
+Nothing is noticed unless some group has a newer store and mostly older ones, or if the logs are from before origins. [A later fix](older-copies-of-one-group-passed-for-idle.md) sees more.

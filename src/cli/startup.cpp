@@ -13,6 +13,14 @@
 namespace tarn::cli {
 namespace {
 
+bool has_older_backups(const Survey& survey) {
+  return std::ranges::any_of(survey.groups, [](const GroupSurvey& group) {
+    return std::ranges::any_of(group.replicas, [](const auto& replica) {
+      return replica.second && !replica.second->older_backups.empty();
+    });
+  });
+}
+
 using namespace std::chrono_literals;
 
 // For how long the wait goes on after the last sign of progress.
@@ -83,6 +91,8 @@ class Startup {
           started_.contains(group.preferred_leader) && group.leader != group.preferred_leader;
       outstanding.count += unready + (misplaced ? 1 : 0);
     }
+    // No program may start before the catalog has put the arrays in doubt.
+    if (has_older_backups(*state) && state->known_map.last_loss.version == 0) ++outstanding.count;
     if (auto outage = describe_outage(*state); !outage.empty()) {
       outstanding.verdict = {Code::kNoMajority, std::move(outage)};
       if (std::ranges::any_of(state->groups, &GroupSurvey::awaits_operator))

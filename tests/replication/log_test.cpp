@@ -136,7 +136,7 @@ TEST_F(LogTest, UnknownVersionsAreRefused) {
               checksum_of(std::as_bytes(std::span(name)));
   overwrite(kPageSize, std::as_bytes(std::span(header)));
   EXPECT_EQ(reopen().code(), Code::kDenied);
-  EXPECT_EQ(replication::replay({{Buffer::copy_of("\x06")}}).code(), Code::kDenied);
+  EXPECT_EQ(replication::replay({{Buffer::copy_of("\x07")}}).code(), Code::kDenied);
 }
 
 }  // namespace

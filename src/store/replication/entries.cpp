@@ -59,7 +59,7 @@ void Entries::append(Entry entry) {
     end += command->size();
   } else if (const auto* era = std::get_if<NewEra>(&entry.content)) {
     memberships_[previous + 1] = era->members;
-    lineage_.eras[previous + 1] = {era->token, epoch_of(entry.term)};
+    lineage_.eras[previous + 1] = {era->token, epoch_of(entry.term), era->cause};
   } else {
     memberships_[previous + 1] = std::get<Membership>(entry.content);
   }

@@ -202,6 +202,8 @@ class NodeHost final : public Host {
     std::vector<ReplicaStatus> all;
     all.reserve(replicas_.size());
     for (const auto& [group, replica] : replicas_) all.push_back(replica->status());
+    if (has_group_gone_back())
+      for (ReplicaStatus& replica : all) replica.older_backups.push_back(self_);
     return all;
   }
 
@@ -351,7 +353,10 @@ class NodeHost final : public Host {
     }
     if (Replica* replica = touch(group)) {
       if (is_yet_to_be_born(message.forebears)) replica->raft().expect_birth();
+      const auto* report = std::get_if<Report>(&message.body);
+      const bool tells_of_backup = report != nullptr && report->backup;
       replica->receive(from, std::move(message));
+      if (tells_of_backup && has_group_gone_back()) report_rollback(founding_);
     } else if (const auto* query = std::get_if<Query>(&message.body)) {
       const Position dropped = tombstone(group).last_for(query->log);
       enqueue(group, {from, {0, Report{.asker = query->asker, .dropped = dropped}}});
@@ -412,6 +417,16 @@ class NodeHost final : public Host {
       }
       tick_after(is_resting() ? 2 * options_.tick : options_.tick);
     }));
+  }
+
+  bool has_group_gone_back() const {
+    const auto any = [this](bool (BackupAges::*holds)() const) {
+      return std::ranges::any_of(replicas_, [holds](const auto& item) {
+        const std::optional<BackupAges>& ages = item.second->raft().backup_ages();
+        return ages && std::invoke(holds, *ages);
+      });
+    };
+    return any(&BackupAges::lacks_a_restart) && any(&BackupAges::is_as_old_as_all);
   }
 
   template <class T>

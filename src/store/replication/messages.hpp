@@ -30,12 +30,19 @@ struct Position {
   auto operator<=>(const Position&) const = default;
 };
 
+struct EraCause {
+  static constexpr std::uint32_t kSinceFormat = 6;
+  bool is_restart_of_all = false;  // Every voter had just reported with its log whole.
+  TARN_FIELDS(is_restart_of_all)
+};
+
 // The first entry of a leader whose log has no term from after its own start. Disks are restored
 // only while nodes are stopped, so wherever a group's history forks, one of these follows.
 struct NewEra {
   Membership members;
   std::uint64_t token = 0;  // Random.
-  TARN_FIELDS(members, token)
+  EraCause cause;
+  TARN_FIELDS(members, token, cause)
 };
 
 // The eras of a log, by the index at which each began.
@@ -45,7 +52,8 @@ struct Lineage {
   struct Era {
     std::uint64_t token = 0;
     std::uint64_t epoch = 0;
-    TARN_FIELDS(token, epoch)
+    EraCause cause;
+    TARN_FIELDS(token, epoch, cause)
   };
   std::map<LogIndex, Era> eras;
   TARN_FIELDS(eras)
@@ -165,6 +173,13 @@ enum class Condition : std::uint8_t {
   kTrusted,  // It has caught up since it last started, or the operator vouches for its disk.
 };
 
+// Where the last eras of an adopted log began, or 0.
+struct BackupEras {
+  LogIndex last = 0;
+  LogIndex last_restart = 0;  // Of all voters. It is committed.
+  TARN_FIELDS(last, last_restart)
+};
+
 struct Report {
   Incarnation asker = 0;
   Incarnation reporter = 0;
@@ -174,11 +189,12 @@ struct Report {
   // The group has got this far: the reporter left it there, or a later member has told it so.
   Position dropped;
   Excerpt log;
-  bool contradicts = false;  // The asker's log, as the query showed it.
-  Sign proof = 0;            // See Raft::is_proof.
-  bool lacks_data = false;   // That the asker may hold, as its log is from before a loss.
+  bool contradicts = false;          // The asker's log, as the query showed it.
+  Sign proof = 0;                    // See Raft::is_proof.
+  bool lacks_data = false;           // That the asker may hold, as its log is from before a loss.
+  std::optional<BackupEras> backup;  // As it was adopted, if that was at this start.
   TARN_FIELDS(asker, reporter, condition, last, members, dropped, log, contradicts, proof,
-              lacks_data)
+              lacks_data, backup)
 };
 
 // The sender hears another incarnation of the receiver's replica than this one.

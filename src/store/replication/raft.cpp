@@ -23,6 +23,7 @@ Raft::Raft(NodeId self, const HostOptions& options, std::uint64_t seed, Stored s
       recovery_(Recovery{.survey = Survey(stored.is_adopted),
                          .is_of_copy = condition_ == Condition::kCopied}) {
   local_.saved = written_;
+  if (stored.is_adopted) backup_ages_.emplace(self, local_.entries, local_.commit);
   review_survey();
   ask_for_reports();
 }

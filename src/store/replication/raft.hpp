@@ -6,6 +6,7 @@
 #include <deque>
 #include <random>
 
+#include "store/replication/backup_ages.hpp"
 #include "store/replication/incarnations.hpp"
 #include "store/replication/leader.hpp"
 #include "store/replication/stored.hpp"
@@ -109,6 +110,8 @@ class Raft {
   bool is_of_two_ages() const {
     return recovery_ && recovery_->ticks_of_two_ages > 2 * options_.election_ticks;
   }
+  // Empty unless its store was adopted just before this start.
+  const std::optional<BackupAges>& backup_ages() const { return backup_ages_; }
   // Whether a restart would find it intact.
   bool is_stored_whole() const { return is_stored_whole_; }
   LogIndex saved() const { return local_.saved; }
@@ -297,6 +300,8 @@ class Raft {
   // 0.
   std::map<NodeId, Incarnation> vetted_;
   Term term_at_start_ = 0;  // The highest that any reporter had when the replica first knew enough.
+  EraCause cause_of_era_;   // If this replica is the one to begin it.
+  std::optional<BackupAges> backup_ages_;
   LogIndex floor_at_start_ = 0;  // No later entry was committed before this incarnation began.
   // Set from an accepted loss until this replica leads, or has a commit of its leader's term.
   std::optional<Position> lost_after_;

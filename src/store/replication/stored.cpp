@@ -6,9 +6,9 @@ namespace tarn::replication {
 namespace {
 
 // Version 2 adds Revival. Version 3 adds Swap, eras, and epochs in terms. Version 4 adds origins.
-// Version 5 adds seals, and marks the proofs of a rollback.
+// Version 5 adds seals, and marks the proofs of a rollback. Version 6 adds the causes of eras.
 constexpr std::uint8_t kFirstVersion = 1;
-constexpr std::uint8_t kVersion = 5;
+constexpr std::uint8_t kVersion = 6;
 
 bool replay_update(Update update, Stored& stored) {
   Entries& entries = stored.entries;

@@ -124,6 +124,7 @@ std::optional<Survey::Verdict> Survey::verdict() const {
   if (after_loss && !(accepts_loss_ && is_expected && all_have_reported())) return std::nullopt;
   const Report& best = best_report();
   Verdict verdict{.floor = floor.value_or(best.last), .after_loss = after_loss};
+  verdict.is_of_all = !floor && best_of_all_suffices(false);
   // A copy that was not adopted has nobody's word, so it could never lead the others to its end.
   if (is_of_backups_ && !floor && !after_loss) {
     verdict.floor = {};

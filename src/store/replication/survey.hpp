@@ -15,6 +15,7 @@ class Survey {
     Position floor;              // and has helped commit no entry that a log ending here lacks.
     std::optional<NodeId> best;  // The first voter with the most up-to-date log.
     bool after_loss = false;     // Only the operator's word makes the reports enough.
+    bool is_of_all = false;      // Most voters are recovering, and all have their logs whole.
   };
 
   Survey() = default;
