@@ -20,6 +20,8 @@ class BoxReader {
       : view_(view), box_(box), values_(values) {}
 
   void read() {
+    // The caller needn't hear of the values between tasks, but sealed work depends on them too.
+    if (array_.spec.is_transient()) thread_.sealer().note_carried(array_.spec.slot);
     for (const BlockNumber block : array_.layout.blocks_in(box_)) {
       if (!launch_.blocks().home_of(key(block))) throw LaunchIsOver();
       if (!array_.spec.is_transient() || array_.spec.is_temporary())

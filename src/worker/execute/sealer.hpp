@@ -21,7 +21,8 @@ class Sealer {
   // Records' first two words. It may wait for the disk.
   void note_finished(std::span<const std::uint64_t> words);
   void note_finished(const OpenPiece& piece);
-  // An iteration has brought a value of that array, and whoever read it may be lost.
+  // An iteration has used a value of that array, which no report may show: whoever read it may be
+  // lost.
   void note_carried(Slot slot) {
     if (is_noting()) carried_[slot] = true;
   }
