@@ -19,6 +19,8 @@ using catalog::LayoutSpec;
 using layout::divide_up;
 
 constexpr std::size_t kPortionAlignment = 64;
+constexpr std::size_t kLargestGuard = std::size_t{64} << 10;
+constexpr std::byte kGuardByte{0xb7};
 constexpr Index kUsualTile = Index{1} << 17;
 constexpr double kMostPortionBytes = 1 << 30;
 constexpr double kShareForPortions = 0.25;       // Of a node's memory.
@@ -250,6 +252,20 @@ std::size_t aligned(std::size_t bytes) {
   return (bytes + kPortionAlignment - 1) / kPortionAlignment * kPortionAlignment;
 }
 
+// Portions are indexed without checks. So each lies between two *guards* of about one row, which
+// show whether the body has written just beside it.
+std::size_t guard_bytes(const Portion& portion, const Operand& operand) {
+  const Index row = portion.extents[kMaxRank - 1];
+  const std::size_t bytes = row < portion.size() ? row * operand.element_size : 0;
+  return aligned(std::clamp(bytes, kPortionAlignment, kLargestGuard));
+}
+
+std::array<std::span<std::byte>, 2> guards_of(const Portion& portion, const Operand& operand) {
+  auto* const values = static_cast<std::byte*>(portion.values);
+  const std::size_t size = guard_bytes(portion, operand);
+  return {{{values - size, size}, {values + bytes_in(portion, operand), size}}};
+}
+
 }  // namespace
 
 std::unique_ptr<std::byte[]> get_portions(const Tiling& tiling, std::span<const Operand> operands,
@@ -263,14 +279,19 @@ std::unique_ptr<std::byte[]> get_portions(const Tiling& tiling, std::span<const 
       portions[k].extents[a] =
           std::min(tiling.sides[a], operands[k].extents[a] - portions[k].first[a]);
     }
-    total += aligned(bytes_in(portions[k], operands[k]));
+    total +=
+        aligned(bytes_in(portions[k], operands[k])) + 2 * guard_bytes(portions[k], operands[k]);
   }
   auto memory = std::make_unique_for_overwrite<std::byte[]>(total);
   std::byte* next =
       memory.get() + -reinterpret_cast<std::uintptr_t>(memory.get()) % kPortionAlignment;
   for (std::size_t k = 0; k < operands.size(); ++k) {
-    const std::span values(next, bytes_in(portions[k], operands[k]));
-    portions[k].values = std::exchange(next, next + aligned(values.size()));
+    const std::size_t guard = guard_bytes(portions[k], operands[k]);
+    const std::span values(next + guard, bytes_in(portions[k], operands[k]));
+    portions[k].values = values.data();
+    next += aligned(values.size()) + 2 * guard;
+    for (const std::span side : guards_of(portions[k], operands[k]))
+      std::ranges::fill(side, kGuardByte);
     if (operands[k].is_read) {
       library::get_in_body(operands[k].source, {portions[k].first, portions[k].extents}, values);
     } else {
@@ -283,6 +304,9 @@ std::unique_ptr<std::byte[]> get_portions(const Tiling& tiling, std::span<const 
 void put_portions(std::span<const Operand> operands, const Portion* portions) {
   for (const Operand& operand : operands) {
     const Portion& portion = *portions++;
+    for (const std::span side : guards_of(portion, operand))
+      if (side[0] != kGuardByte || std::memcmp(side.data(), &side[1], side.size() - 1) != 0)
+        refuse_body("the body wrote outside a tile or line that it was given");
     if (operand.is_written)
       put_last(operand.slot, {portion.first, portion.extents},
                {static_cast<const std::byte*>(portion.values), bytes_in(portion, operand)});
