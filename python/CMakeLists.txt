@@ -4,7 +4,7 @@ find_package(Python REQUIRED COMPONENTS Interpreter Development.Module)
 set(site ${PROJECT_BINARY_DIR}/lib/python)
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS native/*.cpp)
 Python_add_library(tarn_python MODULE ${sources})
-target_link_libraries(tarn_python PRIVATE tarn_conventions PkgConfig::xxhash)
+target_link_libraries(tarn_python PRIVATE tarn_conventions tarn_node PkgConfig::xxhash)
 target_include_directories(tarn_python PRIVATE .)
 # In a wheel, the installation is inside the package, and not around it.
 set_target_properties(tarn_python PROPERTIES

@@ -1,12 +1,18 @@
 #include "native/graphs.hpp"
 
 #include <absl/cleanup/cleanup.h>
+#include <unistd.h>
 
+#include <chrono>
 #include <cstdio>
+#include <fstream>
+#include <functional>
+#include <thread>
 
 #include "caller/dynamic/graphs/graph.hpp"
 #include "native/expressions.hpp"
 #include "native/handle.hpp"
+#include "node/confinement.hpp"
 
 namespace tarn::python {
 namespace {
@@ -66,6 +72,35 @@ SharedJob new_job(const Object& /*type*/, std::string what, std::string command,
       dynamic::GraphJob{std::move(what), std::move(command), std::move(common)})};
 }
 
+bool is_running(Index thread) {
+  std::string facts;
+  std::getline(std::ifstream("/proc/self/task/" + std::to_string(thread) + "/stat"), facts);
+  return facts.find(") R ") != std::string::npos;
+}
+
+// OpenBLAS prepares for a fork by ending its threads, and hangs if another thread is using them. So
+// this holds the GIL until Python's other threads have stopped, or else prepares no library.
+Index fork_program(Shape threads) {
+  PyOS_BeforeFork();
+  const auto end = std::chrono::steady_clock::now() + std::chrono::seconds(1);
+  while (std::erase_if(threads, std::not_fn(is_running)), !threads.empty()) {
+    if (std::chrono::steady_clock::now() > end) break;
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+  const pid_t child = threads.empty() ? ::fork() : ::_Fork();
+  child == 0 ? PyOS_AfterFork_Child() : PyOS_AfterFork_Parent();
+  return child;
+}
+
+// For a fork of the program, which has one thread.
+bool confine_fork(const std::string& folder) {
+  const node::FileRules rules{.readable = {"/"},
+                              .writable = node::without_links({folder, "/dev/null"}),
+                              .allows_moves = true};
+  return node::restrict_files(rules).ok() &&
+         node::restrict_system_calls(node::Confined::kFileProcess).ok();
+}
+
 }  // namespace
 
 void define_graphs(const Scope& module) {
@@ -73,6 +108,8 @@ void define_graphs(const Scope& module) {
       .property("tasks", [](const dynamic::Bundle& self) { return self.tasks; })
       .property("kept", [](const dynamic::Bundle& self) { return self.kept; });
   module.def("cut_into_bundles", cut);
+  module.def("fork_program", fork_program);
+  module.def("confine_fork", confine_fork);
   module.add_class<SharedJob>("tarn._native.GraphJob")
       .def("__new__", new_job)
       .def("add", &SharedJob::add)

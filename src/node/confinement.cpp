@@ -43,6 +43,8 @@ constexpr std::uint64_t kWrite = LANDLOCK_ACCESS_FS_READ_FILE | LANDLOCK_ACCESS_
                                  LANDLOCK_ACCESS_FS_WRITE_FILE | LANDLOCK_ACCESS_FS_MAKE_REG |
                                  LANDLOCK_ACCESS_FS_REMOVE_FILE | LANDLOCK_ACCESS_FS_MAKE_DIR |
                                  LANDLOCK_ACCESS_FS_REMOVE_DIR;
+// LANDLOCK_ACCESS_FS_REFER. Rules that leave it out deny it everywhere.
+constexpr std::uint64_t kMove = LANDLOCK_ACCESS_FS_MAKE_SYM << 1;
 
 // Allowed with any arguments. A name that this processor lacks is skipped.
 constexpr std::string_view kAllowedCalls =
@@ -352,12 +354,15 @@ Result<bool> refer_opens(os::Descriptor lender) {
 }
 
 Status restrict_files(const FileRules& rules) {
-  const landlock_ruleset_attr governed{kGoverned};
+  const bool allows_moves = rules.allows_moves && ::syscall(SYS_landlock_create_ruleset, nullptr, 0,
+                                                            LANDLOCK_CREATE_RULESET_VERSION) > 1;
+  const std::uint64_t moving = allows_moves ? kMove : 0;
+  const landlock_ruleset_attr governed{kGoverned | moving};
   const os::Descriptor ruleset(
       static_cast<int>(::syscall(SYS_landlock_create_ruleset, &governed, sizeof governed, 0)));
   if (!ruleset) return os::system_fault(errno, "make Landlock rules");
   for (const os::Path& path : rules.readable) allow_reading(ruleset, path, rules.hidden);
-  for (const os::Path& path : rules.writable) allow_path(ruleset, path, kWrite);
+  for (const os::Path& path : rules.writable) allow_path(ruleset, path, kWrite | moving);
   for (const os::Path& path : rules.fillable) allow_filling(ruleset, path, rules.hidden);
   for (const os::Descriptor* file : {&rules.loader, &rules.program}) {
     if (struct stat facts{}; ::fstat(file->get(), &facts) == 0 && S_ISREG(facts.st_mode))

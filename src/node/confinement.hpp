@@ -16,6 +16,8 @@ struct FileRules {
   std::vector<os::Path> writable;
   // Files that are there already may be written. A path that has a link gives no right.
   std::vector<os::Path> fillable;
+  // Files may move between the folders beneath a writable path, from Linux 5.19.
+  bool allows_moves = false;
   os::Descriptor loader;   // If it is a plain file, it is readable too.
   os::Descriptor program;  // Likewise.
 };

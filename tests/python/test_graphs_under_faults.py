@@ -14,6 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+import dask
 import numpy as np
 import pytest
 import tarn
@@ -25,6 +26,8 @@ LIBRARY = """
 import itertools, random
 calls = itertools.count(random.randrange(100))
 """
+
+dask.config.set({"tarn.may-differ": ["disturb"]})  # It keeps state on purpose.
 
 
 def children_of(pid: int) -> list[int]:

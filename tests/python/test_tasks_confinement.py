@@ -4,7 +4,9 @@ import contextlib
 import ctypes
 import glob
 import importlib.util
+import linecache
 import os
+import runpy
 import shutil
 import signal
 import socket
@@ -14,7 +16,7 @@ import sys
 import tempfile
 import threading
 import uuid
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -23,6 +25,13 @@ import numpy as np
 import pytest
 import tarn
 from conftest import run
+
+
+@pytest.fixture(autouse=True)
+def without_witness() -> Iterator[None]:
+    """The nodes must notice these by themselves."""
+    with dask.config.set({"tarn.may-differ": True}):
+        yield
 
 
 def on_a_node(function: Callable[[], Any]) -> Any:
@@ -59,11 +68,14 @@ REFUSED: dict[str, tuple[Callable[[], Any], str]] = {
     "spawn": (lambda: os.posix_spawn("/bin/true", ["true"], os.environ), "start a program"),
     "popen": (lambda: in_c("popen", b"true", b"r"), "start a program"),
     "fork": (lambda: os.fork() or os._exit(0), "confinement refuses"),
-    "mode": (lambda: os.fchmod(tempfile.mkstemp()[0], 0o400), "fchmod"),
-    "times": (lambda: os.utime(tempfile.mkstemp()[1], (1, 1)), "utimensat"),
+    "mode": (lambda: os.chmod(f"{tempfile.gettempdir()}/..", 0o700), "chmod"),
+    "times": (lambda: os.utime(f"{tempfile.gettempdir()}/..", (1, 1)), "utimensat"),
     "link": (lambda: os.symlink("a", f"{tempfile.mkdtemp()}/b"), "symlink"),
     "memory file": (lambda: in_c("memfd_create", b"a", 0), "memfd_create"),
-    "move": (lambda: os.rename(tempfile.mkstemp()[1], f"{tempfile.mkdtemp()}/a"), "another folder"),
+    "move": (
+        lambda: os.rename(tempfile.mkstemp()[1], f"{Path(tempfile.gettempdir()).parent}/a"),
+        "only in its temporary",
+    ),
     "end": (lambda: os.kill(os.getpid(), signal.SIGTERM), "end or pause its own"),
 }
 
@@ -82,15 +94,51 @@ def test_a_write_that_c_code_is_refused_fails_the_computation(tmp_path: Path) ->
 
 
 def test_a_file_may_be_read_after_a_try_to_write_it_too(tmp_path: Path) -> None:
-    """As Fortran's OPEN does."""
+    """By Fortran's OPEN and by SQLite, which always do so. Other code means to write."""
     (file := tmp_path / "table").write_text("1")
+    (source := tmp_path / "table.f90").write_text(
+        f"integer function first()\nopen(9, file='{file}')\nread(9, *) first\nend"
+    )
+    run("gfortran", "-shared", "-fPIC", "-ffree-line-length-0", source, "-o", tmp_path / "table.so")
+    sqlite3.connect(database := tmp_path / "stations").execute("create table stations(name)")
+    assert on_a_node(lambda: ctypes.CDLL(f"{tmp_path}/table.so").first_()) == 1
+    assert (
+        on_a_node(lambda: sqlite3.connect(database).execute("select * from stations").fetchall())
+        == []
+    )
+    for task in lambda: open(file, "r+"), lambda: in_c("fopen", bytes(file), b"r+b"):
+        with pytest.raises(PermissionError, match="tried to change"):
+            on_a_node(ignoring_errors(task))
+
+
+def test_a_task_may_copy_move_and_unpack_its_temporary_files(tmp_path: Path) -> None:
+    (file := tmp_path / "table").write_text("1")
+    file.chmod(0o750)
+    os.utime(file, (5, 7))
+    archive = shutil.make_archive(f"{tmp_path}/all", "tar", tmp_path, "table")
 
     def task() -> Any:
-        with contextlib.suppress(PermissionError):
-            os.open(file, os.O_RDWR | os.O_CREAT)
-        return file.read_text()
+        with tempfile.TemporaryDirectory() as one, tempfile.TemporaryDirectory() as other:
+            shutil.unpack_archive(archive, f"{one}/unpacked")
+            shutil.copy2(file, one)
+            shutil.copytree(one, f"{other}/copied")
+            found = [(path.relative_to(other), path.stat()) for path in Path(other).rglob("table")]
+            return sorted((path, facts.st_mode, facts.st_mtime) for path, facts in found)
 
-    assert on_a_node(task) == "1"
+    assert on_a_node(task) == task() != []
+
+
+def test_no_bundle_finds_anothers_temporary_files() -> None:
+    name = uuid.uuid4().hex
+
+    def task() -> bool:
+        was_there = (path := Path(tempfile.gettempdir(), name)).exists()
+        path.touch()
+        return was_there
+
+    assert not any(
+        dask.compute(*(dask.delayed(task)() for _ in range(24)), scheduler=tarn.scheduler)
+    )
 
 
 def test_a_task_gets_its_own_signals() -> None:
@@ -175,6 +223,9 @@ LOOKS: dict[str, Callable[[str], Any]] = {
     "from a folder": lambda folder: os.access("only_here", 0, dir_fd=os.open(folder, os.O_PATH)),
     "c": lambda folder: ctypes.CDLL(None).fopen(f"{folder}/only_here".encode(), b"r") != 0,
     "numpy": lambda folder: float(np.loadtxt(f"{folder}/both")),
+    "home": lambda _: Path("~/both").expanduser().read_text(),
+    "line": lambda folder: linecache.getline(f"{folder}/both", 1),
+    "code": lambda folder: runpy.run_path(f"{folder}/both"),
     "relative": lambda _: Path("both").read_text(),
 }
 
@@ -187,10 +238,12 @@ def test_a_file_that_differs_on_the_nodes_fails_the_computation(tmp_path: Path) 
         (folder / "both").write_text(both)
         (folder / "copy").write_text("alike")
     script = f"""
-import os, sys, tarn
+import dask, os, sys, tarn
+dask.config.set({{"tarn.may-differ": True}})
 sys.path += {[str(folder) for folder in Path(__file__).parents[:2]]}
 from test_tasks_confinement import LOOKS, on_a_node
 os.chdir(folder := "{tmp_path}/local")
+os.environ["HOME"] = folder
 for name, look in LOOKS.items():
     try: print(name, on_a_node(lambda: look(folder)))
     except (PermissionError, tarn.Error) as error: assert folder in str(error), error
@@ -206,12 +259,12 @@ def test_a_file_of_the_programs_home_is_not_taken_for_absent(
 ) -> None:
     monkeypatch.setenv("HOME", str(tmp_path))
     (tmp_path / "mask").touch()
-    (tmp_path / ".settings").touch()
-    for task in lambda: Path("~/mask").expanduser().exists(), lambda: os.listdir(Path.home()):
-        with pytest.raises(PermissionError, match=str(tmp_path)):
-            on_a_node(task)
-    for name in "~/.settings", "~/other":
-        assert not on_a_node(lambda: Path(name).expanduser().exists())
+    (tmp_path / ".settings").write_text("1")
+    assert sorted(on_a_node(lambda: os.listdir(Path.home()))) == [".settings", "mask"]
+    assert on_a_node(lambda: Path("~/.settings").expanduser().read_text()) == "1"
+    assert not on_a_node(lambda: Path("~/other").expanduser().exists())
+    with pytest.raises(PermissionError, match=f"{tmp_path}/.log"):
+        on_a_node(ignoring_errors(lambda: Path("~/.log").expanduser().write_text("lost")))
 
 
 @pytest.mark.parametrize("is_by_variable", [True, False])

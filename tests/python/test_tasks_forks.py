@@ -5,7 +5,7 @@ import operator
 import os
 import sys
 import uuid
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -17,6 +17,13 @@ import xarray as xr
 from conftest import new_name
 
 TASKS = 24  # Several for each interpreter.
+
+
+@pytest.fixture(autouse=True)
+def without_witness() -> Iterator[None]:
+    """These tasks look at their own processes, and so differ from their program."""
+    with dask.config.set({"tarn.may-differ": True}):
+        yield
 
 
 def results(function: Callable[[], Any], count: int = TASKS) -> list[Any]:

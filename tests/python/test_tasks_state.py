@@ -97,7 +97,8 @@ def test_settings_follow_the_program_there_and_back(monkeypatch: pytest.MonkeyPa
         with decimal.localcontext(prec=5), pd.option_context("mode.chained_assignment", None):
             with xr.set_options(keep_attrs=True), dask.config.set(more=10):
                 assert on_cluster(seen) == seen()
-        assert on_cluster(lambda: time.localtime(0).tm_min) == 45
+        with dask.config.set({"tarn.may-differ": True}):  # The program has not called tzset.
+            assert on_cluster(lambda: time.localtime(0).tm_min) == 45
     assert on_cluster(seen) == seen()
 
 
@@ -115,6 +116,13 @@ def test_numpy_starts_as_the_programs_did(monkeypatch: pytest.MonkeyPatch) -> No
             print(dask.delayed(task)().compute(scheduler=tarn.scheduler) == task())
     """
     assert run(sys.executable, "-c", source).split() == ["True", "True"]
+
+
+def test_a_task_hashes_as_its_program_does() -> None:
+    def task() -> Any:
+        return hash("tas"), list(set("min max mean std sum var".split()))
+
+    assert on_cluster(task) == task()
 
 
 def test_an_interpreter_shows_as_python() -> None:
@@ -142,6 +150,7 @@ def test_a_node_that_lacks_the_programs_instructions_refuses() -> None:
 def test_numba_and_mkl_are_not_left_to_choose_by_the_processor() -> None:
     source = """if True:
         import dask, os, tarn
+        dask.config.set({"tarn.may-differ": True})
         ask = dask.delayed(lambda: [os.environ[one] for one in ("NUMBA_CPU_NAME", "MKL_CBWR")])
         print(*ask().compute(scheduler=tarn.scheduler))
     """

@@ -261,7 +261,10 @@ def test_an_installed_modules_constants_stay_themselves(
         return marker is units.AUTO, unit is units.METRE, unit.powers["m"]
 
     assert on_cluster(task, units.AUTO, units.METRE) == (True, True, 1)
-    assert on_cluster(task, object(), units.squared(units.METRE))[::2] == (False, 2)
+    assert on_cluster(lambda *all: task(*all)[::2], object(), units.squared(units.METRE)) == (
+        False,
+        2,
+    )
 
 
 def test_a_task_can_import_and_pickle(module: Module, tmp_path: Path) -> None:

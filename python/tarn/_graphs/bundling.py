@@ -15,6 +15,8 @@ from tarn import _native
 from tarn._graphs.boxes import Read, Write
 from tarn._graphs.interpreter import bundles, channel, pickling, world
 from tarn._graphs.interpreter.copying import Recipe, may_keep_state
+from tarn._graphs.interpreter.evidence import Plan
+from tarn._graphs.sampling import Sample
 from tarn._graphs.sending import Sender, Sending
 
 LEAST_PART_BYTES = 4096
@@ -61,8 +63,8 @@ class _BundleCopier(Sender):
         self._parts = [world.PART]  # An input may be of the world's classes.
         self._boxes: "list[_native.GraphBox]" = []
 
-    def work_of(self, number: int, tasks: object) -> Work:
-        self.dump((number, tasks, self.generators))
+    def work_of(self, number: int, tasks: object, plan: Plan | None = None) -> Work:
+        self.dump((number, tasks, plan and tuple(plan), self.generators))
         return Work(bytes([self.is_stateful]) + self.text.getvalue(), self._parts, self._boxes)
 
     def reduction_of(self, value: Any) -> Any:
@@ -125,7 +127,7 @@ class _Second(_BundleCopier):
 
 
 def pickled(
-    all_tasks: Sequence[object], sending: Sending, locate: Locate
+    all_tasks: Sequence[object], sending: Sending, locate: Locate, sample: Sample
 ) -> tuple[list[Work], list[bytes]]:
     """Gives each bundle's work, and the parts."""
     shared, work, arrays = _Shared(sending, locate), list[Work](), dict[int, set[int]]()
@@ -133,11 +135,13 @@ def pickled(
         work.append((first := _First(shared)).work_of(number, tasks))
         if first.is_stateful:
             work[-1], arrays[number] = Work(b"", [], []), first.arrays
+    if arrays:
+        sample.make_plans()
     sending.explore()
-    for number, own in arrays.items():
+    for number in sorted({*arrays, *sample.plans}):
         second = _Second(shared)
-        second.is_stateful, second.owners = True, own
-        work[number] = second.work_of(number, all_tasks[number])
+        second.is_stateful, second.owners = True, arrays.get(number, ())
+        work[number] = second.work_of(number, all_tasks[number], sample.plans.get(number))
     used = {part for one in work for part in one.parts}
     parts = [
         bytes(pickling.pack(array, bytearray, Sender(sending))) if part in used else b""

@@ -101,17 +101,24 @@ class Originals:
             return None
         return self.sent.setdefault(id(value), (value, state_of(value), len(self.sent)))[2]
 
-    def accept(self, reports: Iterable[Report], undo: contextlib.ExitStack) -> None:
-        """Raises if any numbers were drawn twice. `undo` takes the draws back."""
+    def moves(self, reports: Iterable[Report]) -> list[tuple[Any, bytes, bytes]]:
+        """Raises if any numbers were drawn twice."""
         draws = collections.defaultdict[Place, list[tuple[bytes, bytes]]](list)
         for report in reports:
             for place, start, end in report:
                 draws[place].append((start, end))
         sent = list(self.sent.values())
         ends = {place: _end_of(steps) for place, steps in draws.items()}
-        moves = [
-            (*sent[number][:2], end) for (task, number), end in ends.items() if task == PROGRAM
-        ]
+        return [(*sent[number][:2], end) for (task, number), end in ends.items() if task == PROGRAM]
+
+    def follow(self, report: Report) -> None:
+        """In a fork of the program, which does as a bundle has done."""
+        for generator, _, end in self.moves([report]):
+            _set_state(generator, end)
+
+    def accept(self, reports: Iterable[Report], undo: contextlib.ExitStack) -> None:
+        """`undo` takes the draws back."""
+        moves = self.moves(reports)
         if not _moved(moves):
             raise RuntimeError(SHARED)
         undo.callback(_moved, [(one, state_of(one), start) for one, start, _ in moves])

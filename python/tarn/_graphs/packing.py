@@ -1,6 +1,7 @@
 """Describes the Python that a graph's tasks need, and the program's state that they get."""
 
 import base64
+import ctypes
 import functools
 import inspect
 import os
@@ -18,7 +19,8 @@ from tarn._graphs.interpreter import confinement, copying, packages
 from tarn._graphs.own_code import OwnCode, installed_paths, search_paths
 
 SETTINGS = {
-    "PYTHONHASHSEED": 0,
+    # As src/node/watcher/hashing.cpp reads it.
+    "TARN_HASH_KEY": bytes((ctypes.c_char * 24).in_dll(ctypes.pythonapi, "_Py_HashSecret")).hex(),
     "PYTHONFAULTHANDLER": 1,
     "PYTHONUNBUFFERED": 1,
     "PYTHONUTF8": 1,
@@ -98,7 +100,7 @@ def _start() -> tuple[list[str], dict[str, str]]:
     return [path for path in search_paths() if path in known], variables
 
 
-def _temporary_folders() -> set[str]:
+def temporary_folders() -> set[str]:
     """Python's and C's. To call `tempfile.gettempdir` would fix its choice for the program."""
     named = [os.environ.get(name, "") for name in ("TMPDIR", "TEMP", "TMP")]
     usable = [one for one in named if os.path.isdir(one)]
@@ -112,7 +114,7 @@ def common(seed: int, own: OwnCode) -> bytes:
     filters = [(*one[:2], _names_of(one[2]), *one[3:]) for one in warnings.filters]
     expected = packages.packages(installed)
     state = settings.Settings(_own_variables()), generators.Copies(), own.description()
-    folders = os.path.expanduser("~"), _temporary_folders()
+    folders = os.path.expanduser("~"), temporary_folders()
     (copier := copying.Copier(is_in_band=True)).dump((state, filters, packages.kernels(), folders))
     rest = copier.text.getvalue()
     description = pickle.dumps((search_paths(), installed, expected, os.getcwd(), seed, rest))

@@ -2,6 +2,7 @@
 
 import base64
 import contextlib
+import dataclasses
 import errno
 import functools
 import pickle
@@ -19,10 +20,12 @@ from tarn._graphs.boxes import Placement, Read, Shape, Write, box_around, slices
 from tarn._graphs.generators import Originals, Report
 from tarn._graphs.interpreter import channel, pickling
 from tarn._graphs.interpreter.world import Lacking
-from tarn._graphs.interpreter.bundles import NeedsReports, call_with_inputs
+from tarn._graphs.interpreter.bundles import NeedsReports, call_with_inputs, first
 from tarn._graphs.own_code import OwnCode
+from tarn._graphs.sampling import Sample
 from tarn._graphs.sending import Needed, Sending
 from tarn._graphs.tasks import Task, structure
+from tarn._graphs.witness import Witness
 from tarn._lazy import LazyArray
 from tarn._lent_copies import check_lent_copies
 from tarn._staging import staged
@@ -108,6 +111,21 @@ def _runner_of(task: Task) -> Any:
     return functools.partial(call_with_inputs, task.function)
 
 
+def _only_for(tasks: Sequence[Task], chosen: list[int]) -> tuple[list[Task], list[int]]:
+    """A graph of these and of what they need, which gives nothing."""
+    needed = set(chosen)
+    for k in range(max(chosen), -1, -1):
+        needed.update(tasks[k].inputs.values() if k in needed else ())
+    moved = {k: new for new, k in enumerate(sorted(needed))}
+    part = [
+        dataclasses.replace(tasks[k], inputs={key: moved[j] for key, j in tasks[k].inputs.items()})
+        for k in moved
+    ]
+    last = Task("nothing", None, chosen, functools.partial(first, None))
+    last.inputs = {k: moved[k] for k in chosen}
+    return [*part, last], [len(part)]
+
+
 def run(tasks: Sequence[Task], wanted: Sequence[int]) -> list[Any]:
     """Gives the values of the wanted tasks."""
     check_lent_copies()
@@ -121,7 +139,11 @@ def run(tasks: Sequence[Task], wanted: Sequence[int]) -> list[Any]:
         originals, own_code = Originals(), OwnCode()
         sending = Sending(own_code, originals, needed)
         try:
-            values, reports = _run_once(tasks, wanted, seed, sending, has_reports)
+            values, reports, better = _run_once(tasks, wanted, seed, sending, has_reports)
+            if better:
+                _run_once(
+                    *_only_for(tasks, better), seed, Sending(own_code, Originals(), needed), True
+                )
         except Lacking as lacking:
             if (missed := (lacking.args[0], lacking.args[1])) in needed:
                 raise TypeError(f"`{missed[1]}` is needed in order to unpickle it") from None
@@ -145,7 +167,8 @@ def _run_once(
     seed: int,
     sending: Sending,
     has_reports: bool,
-) -> tuple[list[Any], list[Report]]:
+) -> tuple[list[Any], list[Report], list[int]]:
+    """Also gives tasks that the witness would rather have seen."""
     bundles = _native.cut_into_bundles(structure(tasks, wanted), wanted)
     job = _native.GraphJob(
         f"the computation{users_line()}",
@@ -162,19 +185,26 @@ def _run_once(
         ]
 
     with _Arrays([task.function for task in tasks if task.is_read]) as arrays:
-        work, parts = bundling.pickled(list(map(listing, bundles)), sending, arrays.locate)
+        sample = Sample(tasks, bundles, len(tasks) + len(bundles))
+        work, parts = bundling.pickled(list(map(listing, bundles)), sending, arrays.locate, sample)
         is_lone_fork = len(work) == 1 and work[0][0][0]  # It need never run again for a report.
         has_reports = bool(has_reports or sending.originals.sent or is_lone_fork)
         reports = [len(tasks) + k for k in range(len(bundles)) if has_reports]
         for k, (bundle, (code, used, boxes)) in enumerate(zip(bundles, work)):
             report = reports[k : k + 1]
-            job.add(bundle, code + sum(report).to_bytes(8), used, boxes, report)
+            records = sample.plans[k].places() if k in sample.plans else ()
+            job.add(bundle, code + sum(report).to_bytes(8), used, boxes, [*report, *records])
         del work
         distinct += reports
+        witness = arrays.enter_context(Witness(tasks, sample, sending, seed))
         try:
-            packed = job.run(arrays.all, parts, distinct, list(arrays.written))
+            packed = job.run(arrays.all, parts, distinct + witness.places, list(arrays.written))
         except Error as error:
             raise _as_raised(error, sending.objects) from None
-    objects = sending.objects
-    values = {k: pickling.unpack(memoryview(one), objects)[0] for k, one in zip(distinct, packed)}
-    return [values[k] for k in wanted], [values[k] for k in reports]
+        objects = sending.objects
+        values = {
+            k: pickling.unpack(memoryview(one), objects)[0] for k, one in zip(distinct, packed)
+        }
+        sending.originals.moves(values[k] for k in reports)  # Its error says more.
+        better = witness.check(packed[len(distinct) :])
+    return [values[k] for k in wanted], [values[k] for k in reports], better

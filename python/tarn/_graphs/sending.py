@@ -230,10 +230,8 @@ class Sending:
                 scout.text.seek(0)
             self._waiting += [one for one in list(self._implied()) if id(one) not in self.members]
         for one in list(self.members.values()):
-            is_copied = one in remaking.tokens if issubclass(type(one), type) else True
-            if is_copied and (world.is_code(one) or world.is_constant(one, remaking.tokens)):
-                if type(one) is not types.FunctionType or not scout.is_importable(one):
-                    self.number_of(one)
+            if world.is_copied(one, scout, remaking.tokens):
+                self.number_of(one)
 
     def number_of(self, member: object) -> int:
         if id(member) not in self._numbers:

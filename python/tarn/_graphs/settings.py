@@ -38,12 +38,18 @@ def _options_of_pandas() -> Iterator[tuple[str, Any]]:
         yield from ((f"{group}.{key}", value) for key, value in groups[group].items())
 
 
+def _zone() -> object:
+    return time.tzname, time.timezone, time.altzone
+
+
 class Settings:
     """As they are when it is made. The variables in `own` stay the interpreter's."""
 
     def __init__(self, own: Iterable[str]) -> None:
         self._own = set(own)
         self._environment = {key: one for key, one in os.environ.items() if key not in self._own}
+        self._environment.setdefault("HOME", os.path.expanduser("~"))
+        self._zone = _zone(), os.path.realpath("/etc/localtime")
         self._errors, self._decimal = np.geterr(), decimal.getcontext()
         self._handler = _packed([("call", np.geterrcall())])["call"]
         self._depth, self._arguments = sys.getrecursionlimit(), list(sys.argv)
@@ -63,6 +69,9 @@ class Settings:
             del os.environ[key]
         os.environ.update(self._environment)
         time.tzset()
+        if "TZ" not in os.environ and _zone() != self._zone[0]:
+            os.environ["TZ"] = f":{self._zone[1]}"
+            time.tzset()
         np.seterr(**self._errors)
         with contextlib.suppress(ValueError, TypeError):  # It could not travel, so its use fails.
             np.seterrcall(None)

@@ -28,7 +28,7 @@ void TaskNotes::heed(const os::Descriptor& socket) {
     if (note.kind == kRefusedWrite)
       throw Error(
           fmt::format("a task tried to change \"{}\", which confinement refuses: a worker may "
-                      "write only in its temporary folder, and move no file to another folder",
+                      "write only in its temporary folder",
                       path));
     if (note.kind == kEndOfGraph) {
       lasting_.clear();

@@ -1,4 +1,5 @@
 // The watcher's part in the system calls that an interpreter is refused.
+#include <fcntl.h>
 #include <pthread.h>
 #include <sched.h>
 #include <sys/syscall.h>
@@ -38,6 +39,39 @@ long signal_self(pid_t thread, int signal) {
   return 0;
 }
 
+// What tools that copy or unpack files do to those that they have made. Owners stay as they are.
+std::optional<long> answer_for_temporary(int number, const RefusedCall& call) {
+  const auto text = [&](int k) {
+    return call.argument(k) != 0 ? reinterpret_cast<const char*>(call.argument(k)) : "";
+  };
+  const auto first = static_cast<int>(call.argument(0));
+  const auto ignored = [&](int folder, const char* path, long result) {
+    return is_temporary(folder, path) ? std::optional(result) : std::nullopt;
+  };
+  switch (number) {
+#ifdef SYS_chmod
+    case SYS_chmod:
+      return set_mode(AT_FDCWD, text(0), call.argument(1));
+    case SYS_chown:
+    case SYS_lchown:
+      return ignored(AT_FDCWD, text(0), 0);
+#endif
+    case SYS_fchmod:
+      return set_mode(first, "", call.argument(1));
+    case SYS_fchmodat:
+      return set_mode(first, text(1), call.argument(2));
+    case SYS_utimensat:
+      return set_times(first, text(1), reinterpret_cast<const timespec*>(call.argument(2)));
+    case SYS_fchownat:
+      return ignored(first, text(1), 0);
+    case SYS_setxattr:
+    case SYS_lsetxattr:
+      return ignored(AT_FDCWD, text(0), -EOPNOTSUPP);
+    default:
+      return {};
+  }
+}
+
 long answer(int number, const RefusedCall& call) {
   const auto argument = [&](int k) { return static_cast<int>(call.argument(k)); };
   if ((number == SYS_kill || number == SYS_tgkill) && argument(0) == ::getpid()) {
@@ -45,6 +79,7 @@ long answer(int number, const RefusedCall& call) {
     if (std::ranges::count(kOutsidersSignals, signal) == 0)
       return signal_self(number == SYS_kill ? 0 : argument(1), signal);
   }
+  if (const std::optional<long> result = answer_for_temporary(number, call)) return *result;
   // Python's Path.touch goes on to open its file, and SQLite's fchown would change nothing.
   const bool is_harmless = (number == SYS_utimensat && call.argument(2) == 0) ||
                            number == SYS_fchown || (number == SYS_socket && is_harmless_probe());

@@ -2,8 +2,11 @@
 #pragma once
 
 #include <dlfcn.h>
+#include <sys/types.h>
 
 #include <atomic>
+#include <ctime>
+#include <optional>
 #include <string_view>
 
 #include "node/watcher/notes.hpp"
@@ -33,5 +36,17 @@ void tell(Note::Kind kind, std::string_view path, int call = 0);
 // Whether no task has run in this process, or a thread of Python's has called for a library whose
 // probes are harmless. It runs Python.
 bool is_harmless_probe();
+
+// The rest are async-signal-safe. An empty path stands for the `folder` itself.
+
+// Whether it lies in the task's temporary folder.
+bool is_temporary(int folder, const char* path);
+
+// These give what a system call would, or nothing if it must be refused.
+std::optional<long> set_mode(int folder, const char* path, mode_t mode);
+std::optional<long> set_times(int folder, const char* path, const timespec* times);
+
+// Gives the `result` of a call that has filled the `struct stat` at this address.
+long with_attributes(long result, long address);
 
 }  // namespace tarn::node::watcher

@@ -8,6 +8,7 @@ from rig import SCRATCH, undecided, verdict
 JOB = f"""
 import sys; sys.path.append('{SITE}')
 import dask, slow, tarn
+dask.config.set({{"tarn.may-differ": ["importer"]}})
 print(len(set(dask.compute(*[dask.delayed(slow.importer)() for _ in range(40)], scheduler=tarn.scheduler))))
 """
 cluster = Shared(3, "--allow-read", SITE)

@@ -15,12 +15,14 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TypeVar
 
+import dask
 import numpy as np
 import tarn
 import xarray as xr
 
 T = TypeVar("T")
 VALUES = np.random.default_rng(0).integers(1000, size=(96, 32, 200)).astype(float)
+dask.config.set({"tarn.may-differ": ["disturb"]})  # It keeps state on purpose.
 
 
 def insist(call: Callable[[], T]) -> T:

@@ -17,6 +17,7 @@ from typing import Any
 from . import world
 from .chance import chance
 from .channel import worker
+from .evidence import Evidence, Plan
 from .first_code import first_code
 from .leftovers import leftovers
 from .packages import kernels, packages
@@ -44,7 +45,7 @@ def call_with_inputs(function: Callable[..., Any], values: dict[Any, Any]) -> An
     return function(*values.values())
 
 
-def first(chunk: Any, _: Any) -> Any:
+def first(chunk: Any, *_: Any) -> Any:
     return chunk
 
 
@@ -166,11 +167,12 @@ def _run(code: bytes, running: list[Any], is_alone: bool) -> None:
     if is_alone:
         load_world()
     with _unpickling(is_alone):
-        number, tasks, generators = load(memoryview(code)[1:], world.here.objects)
+        number, tasks, plan, generators = load(memoryview(code)[1:], world.here.objects)
     graph.generators.begin(world.here.generators + generators)
     chance.seed(number, is_plain=not is_alone)
     values, objects = dict[int, Any](), list[Any]()  # A task may leave a generator in the latter.
     uses = collections.Counter(one for *_, inputs, _ in tasks for one in inputs.values())
+    evidence = Evidence(plan and Plan(*plan), graph.generators.report)
     if is_alone:
         first_code.watch()
     for task, is_kept, key, inputs, function in tasks:
@@ -184,13 +186,14 @@ def _run(code: bytes, running: list[Any], is_alone: bool) -> None:
                 objects += [values[one]] if memory[0] else []
                 del memory
                 graph.generators.receive(found)
-        values[task] = function({key: values[one] for key, one in inputs.items()})
+        values[task] = evidence.run(task, function, inputs, values)
         if is_kept:
             keep(task, values[task])
         uses.subtract(inputs.values())
         for one in task, *inputs.values():
             if uses[one] == 0:
                 values.pop(one, None)
+    evidence.finish()
     report = graph.generators.report()
     if is_alone:
         running.clear()  # Nothing tells which task it was.

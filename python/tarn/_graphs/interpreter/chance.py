@@ -3,7 +3,6 @@
 import contextlib
 import ctypes
 import hashlib
-import itertools
 import random
 import struct
 import sys
@@ -47,10 +46,12 @@ class Stream:
     """Seeds that depend only on a text."""
 
     def __init__(self, text: str) -> None:
-        self.text, self._count = text, itertools.count(1)
+        self.text, self.count, self._lock = text, 0, threading.Lock()
 
     def bits(self, count: int) -> int:
-        digest = hashlib.shake_128(f"{self.text} {next(self._count)}".encode())
+        with self._lock:
+            self.count += 1
+            digest = hashlib.shake_128(f"{self.text} {self.count}".encode())
         return int.from_bytes(digest.digest(count // 8 + 1)) % (1 << count)
 
     def part(self, name: str) -> "Stream":
@@ -71,6 +72,8 @@ class Chance:
     def take_over(self) -> None:
         # NumPy's generators get their seeds here when they are given none.
         setattr(random.SystemRandom, "getrandbits", lambda _, count: self._bits(count))
+        if numpys := sys.modules.get("numpy.random.bit_generator"):
+            setattr(numpys, "randbits", self._bits)
         seed = random.Random.seed
 
         def seed_unless_given(generator: random.Random, a: Any = None, version: int = 2) -> None:
@@ -82,6 +85,15 @@ class Chance:
 
         setattr(random.Random, "seed", seed_unless_given)
         setattr(random, "seed", getattr(random.random, "__self__").seed)
+
+    @property
+    def position(self) -> int:
+        """How many seeds the bundle has had."""
+        return self._stream.count
+
+    @position.setter
+    def position(self, count: int) -> None:
+        self._stream.count = count
 
     def _bits(self, count: int) -> int:
         return (getattr(self._imports, "stream", None) or self._stream).bits(count)

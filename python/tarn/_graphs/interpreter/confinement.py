@@ -6,17 +6,22 @@ The watcher (src/node/watcher) sees the paths and the refused calls, and tells t
 import contextlib
 import ctypes
 import errno
+import itertools
 import os
+import shutil
 import signal
 import struct
 import sys
-import time
+import tempfile
 import traceback
 from collections.abc import Iterable
 from typing import Any
 
+from . import NAME_ON_NODES, world
+
 FILTER = 5  # As in src/node/keeper.hpp.
-FOLDERS = "HOME", "TMPDIR", "NUMBA_CACHE_DIR"  # These lie in the only one that it may write in.
+FOLDERS = "TMPDIR", "NUMBA_CACHE_DIR"  # These lie in the worker's.
+WORKERS_FOLDER = os.getcwd() if __package__ == NAME_ON_NODES else ""
 DISK_FAULTS = errno.ENOSPC, errno.EDQUOT
 LEAST_FREE_BYTES = 64 << 20  # More than a task can write between two looks.
 SECONDS_BETWEEN_LOOKS = 0.005
@@ -24,10 +29,11 @@ SECONDS_BETWEEN_LOOKS = 0.005
 # for settings that are sent. They make do without.
 PROBING = tuple(
     f"{name}."
-    for name in """importlib importlib_metadata _frozen_importlib _frozen_importlib_external
-    zipimport linecache pkgutil numba entrypoints pkg_resources dask.config ctypes.util platform
-    uuid numpy.testing matplotlib.font_manager urllib3.util.connection
-    _tarn_interpreter.warming""".split()
+    for name in """importlib._bootstrap _frozen_importlib importlib.metadata importlib_metadata
+    zipimport pkgutil.extend_path traceback warnings inspect numba entrypoints pkg_resources
+    dask.config ctypes.util platform uuid numpy.testing urllib3.util.connection
+    matplotlib.font_manager matplotlib._get_config_or_cache_dir
+    _tarn_interpreter.warming._surroundings _tarn_interpreter.confinement""".split()
 )
 
 
@@ -36,23 +42,21 @@ class Disk:
     it has used its folder while that was short of room.
     """
 
-    def __init__(self) -> None:
-        self.folder = os.getcwd()
-        self.begin()
-
-    def begin(self) -> None:
-        self.began = time.time() - 0.02  # A file system's clock is coarse.
-        self.was_short = self.was_opened = self.has_failed = False
+    def __init__(self, folder: str) -> None:
+        self.folder = folder
+        self._at_first = self._times()
+        self.was_opened = self.has_failed = False
+        self.was_short = not os.path.isdir(folder)
         self.look()
 
     def look(self) -> None:
-        room = os.statvfs(self.folder)
+        room = os.statvfs(WORKERS_FOLDER)
         self.was_short |= room.f_bavail * room.f_frsize < LEAST_FREE_BYTES
 
     def hear(self, event: str, arguments: tuple[Any, ...]) -> None:
         """Of files that could not be made, or have no name. Others show in the folder's times."""
         is_file = event == "open" and isinstance(arguments[0], str) and arguments[0] != os.devnull
-        if is_file and arguments[2] & os.O_ACCMODE:
+        if event == "tempfile.mkdtemp" or (is_file and arguments[2] & os.O_ACCMODE):
             self.was_opened = True
 
     def may_have_spoiled(self) -> bool:
@@ -62,11 +66,12 @@ class Disk:
         return self._was_used() or self.has_failed
 
     def _was_used(self) -> bool:
-        for folder, _, files in os.walk(self.folder):
-            for name in "", *files:
-                with contextlib.suppress(OSError):
-                    self.was_opened |= os.stat(os.path.join(folder, name)).st_ctime >= self.began
-        return self.was_opened
+        return self.was_opened or self._times() != self._at_first
+
+    def _times(self) -> object:
+        with contextlib.suppress(OSError):
+            return os.stat(self.folder).st_ctime_ns, _files_in(self.folder)
+        return None
 
 
 def look_at(path: str) -> None:
@@ -76,22 +81,59 @@ def look_at(path: str) -> None:
 
 
 def _is_harmless_probe() -> bool:
-    for frame, _ in traceback.walk_stack(sys._getframe()):
-        if frame.f_code is look_at.__code__:
+    for frame, _ in traceback.walk_stack(sys._getframe(1)):
+        code, space = frame.f_code, frame.f_globals
+        if code is look_at.__code__ or id(space) in world.here.spaces:
             break
-        if f"{frame.f_globals.get('__name__')}.".startswith(PROBING):
+        if f"{space.get('__name__')}.{code.co_name}.".startswith(PROBING):
             return True
-        if frame.f_code is Disk._was_used.__code__:
-            return True
-        if frame.f_code.co_name == "<module>":
+        if code.co_name == "<module>":
             break
     return False
 
 
 def _look_at_library(event: str, arguments: tuple[Any, ...]) -> None:
-    """The watcher doesn't see what the C library's loader opens."""
-    if event == "ctypes.dlopen" and arguments[0] and "/" in os.fsdecode(arguments[0]):
-        os.access(arguments[0], os.R_OK)
+    """The watcher doesn't see what the C library's loader opens, or fails to."""
+    if event == "ctypes.dlopen" and arguments[0]:
+        name, folders = os.fsdecode(arguments[0]), os.environ.get("LD_LIBRARY_PATH", "").split(":")
+        for path in [name] if "/" in name else [f"{one}/{name}" for one in folders if one]:
+            look_at(path)
+
+
+def _files_in(folder: str) -> dict[str, object]:
+    """Each is after its own folder."""
+    found: dict[str, object] = {}
+    for parent, folders, files in os.walk(folder):
+        found |= {os.path.join(parent, name): None for name in folders}
+        for path in (os.path.join(parent, name) for name in files):
+            found[path] = (facts := os.stat(path)).st_ino, facts.st_size, facts.st_ctime_ns
+    return found
+
+
+class Folder:
+    """A temporary folder, for one fork. It is left as that fork has found it."""
+
+    _numbers = itertools.count()
+
+    def __init__(self, parents: str | None) -> None:
+        """The root's forks get new ones, and a warm copy's get its own, with what imports put there."""
+        self.path = parents or f"{WORKERS_FOLDER}/tmp-{os.getpid()}-{next(self._numbers)}"
+        self._files = _files_in(parents) if parents else None
+        if not parents:
+            with contextlib.suppress(OSError):  # The disk is full, and any use of it is void.
+                os.mkdir(self.path)
+
+    def tidy(self) -> bool:
+        """Gives whether that could be done."""
+        if self._files is None:
+            shutil.rmtree(self.path, ignore_errors=True)
+            return True
+        with contextlib.suppress(OSError):
+            for path, facts in reversed(_files_in(self.path).items()):
+                if path not in self._files:
+                    (os.unlink if facts else os.rmdir)(path)
+            return os.path.isdir(self.path) and _files_in(self.path) == self._files
+        return False
 
 
 class Watched(ctypes.Structure):
@@ -99,7 +141,7 @@ class Watched(ctypes.Structure):
 
     _fields_ = [
         ("is_harmless_probe", ctypes.CFUNCTYPE(ctypes.c_int)),
-        *((name, ctypes.c_char_p) for name in ("own", "own_home", "programs_home", "lost_folder")),
+        *((name, ctypes.c_char_p) for name in ("own", "home", "lost_folder")),
         ("installed", ctypes.POINTER(ctypes.c_char_p)),
         ("programs_temporary", ctypes.POINTER(ctypes.c_char_p)),
     ]
@@ -123,11 +165,9 @@ class Confinement:
     """An interpreter has one. It calls these in this order, but those for a fork only if it forks."""
 
     def __init__(self) -> None:
-        self._disk = Disk()
-        self._home = os.path.join(self._disk.folder, "home")
-        os.environ.update(dict.fromkeys(FOLDERS, self._disk.folder), HOME=self._home)
-        with contextlib.suppress(OSError):
-            os.mkdir(self._home)
+        self._own: str | None = None  # The temporary folder, in a copy.
+        self._disk: Disk  # Of the latest fork.
+        os.environ.update(dict.fromkeys(FOLDERS, WORKERS_FOLDER))
         sys.addaudithook(_look_at_library)
 
     def end_graph(self) -> None:
@@ -145,7 +185,7 @@ class Confinement:
             lost = None
         watched = Watched(
             ctypes.CFUNCTYPE(ctypes.c_int)(_is_harmless_probe),
-            *map(os.fsencode, (self._disk.folder, self._home, home)),
+            *map(os.fsencode, (self._disk.folder, home)),
             lost,
             _folders_in_c(installed),
             _folders_in_c(temporary),
@@ -153,12 +193,20 @@ class Confinement:
         ctypes.CDLL(None).tarn_watch_graph(ctypes.byref(watched))
         self._watched = watched
 
-    def before_fork(self) -> None:
-        self._disk.begin()
+    def before_fork(self) -> Folder:
+        self._disk = Disk((folder := Folder(self._own)).path)
+        return folder
 
-    def enter_fork(self) -> None:
-        _forbid_forks()
-        sys.addaudithook(self._disk.hear)
+    def enter_fork(self, has_forks: bool) -> None:
+        os.environ["TMPDIR"] = tempfile.tempdir = self._own = self._disk.folder
+        if not has_forks:
+            _forbid_forks()
+            sys.addaudithook(self._disk.hear)
+
+    def resume(self, folder: Folder) -> None:
+        """In its parent, as it gives the fork a bundle."""
+        if self._disk.folder != folder.path:
+            self._disk = Disk(folder.path)
 
     def while_fork_runs(self) -> None:
         """In its parent, every SECONDS_BETWEEN_LOOKS."""

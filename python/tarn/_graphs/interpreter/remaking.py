@@ -7,11 +7,14 @@ import ctypes
 import enum
 import functools
 import importlib
+import sys
 import threading
 import types
 import weakref
 from collections.abc import Callable, Iterable
 from typing import Any
+
+MOST_TRIED_ITEMS = 2000
 
 # A class that comes back to a process, or comes to it twice, is the one that it has.
 tokens = weakref.WeakKeyDictionary[type, bytes]()
@@ -144,9 +147,17 @@ _IN_ORDER = {kind: type(kind.__name__, (_InOrder, kind), {}) for kind in (set, f
 
 
 def set_in_order(kind: Any, items: list[Any]) -> Any:
-    for made in kind(items), kind(dict.fromkeys(items)):
-        if list(map(id, made)) == list(map(id, items)):
-            return made
+    """The order of a set depends on its table's size, and on which items came first."""
+    items = [sys.intern(one) if type(one) is str else one for one in items]  # As code would.
+    forms: list[Callable[..., Any]] = [list, dict.fromkeys]
+    for as_given in forms:
+        tried = list(items)
+        for attempt in range(1 + MOST_TRIED_ITEMS // max(len(items), 20)):
+            pairs = zip(items, made := kind(as_given(tried)))
+            if not (wrong := [one for pair in pairs if pair[0] is not pair[1] for one in pair]):
+                return made
+            moved = wrong[hash((attempt, attempt)) % len(wrong)]
+            tried.sort(key=lambda one: one is not moved)
     made = _IN_ORDER[kind](items)
     made.order = dict.fromkeys(items)
     return made

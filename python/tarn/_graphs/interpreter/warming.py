@@ -17,6 +17,7 @@ from typing import Any, NamedTuple
 from . import constants
 from .bundles import NotPlain, graph, load_world
 from .chance import chance
+from .confinement import WORKERS_FOLDER
 from .first_code import first_code, is_a_librarys
 from .leftovers import leftovers
 
@@ -36,6 +37,10 @@ def _suit_to_confinement(module: Any) -> None:
         # A ThreadPool and numba need these. Their own kind is a file that no task may make.
         module.BaseContext.Lock = lambda _: threading.Lock()
         module.BaseContext.RLock = lambda _: threading.RLock()
+    elif module.__name__ == "matplotlib":
+        module.get_cachedir = (
+            lambda: WORKERS_FOLDER
+        )  # It fails unless it can keep its list of fonts.
     elif module.__name__ == "numba.core.cpu_options":
         # A task has one thread. numba's pool would draw other numbers, and abort if loops nest.
         usual = module.ParallelOptions.__init__

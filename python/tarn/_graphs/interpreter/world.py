@@ -77,10 +77,14 @@ def is_code(value: object) -> bool:
     return issubclass(type(value), (type, types.ModuleType, enum.Enum, CACHED))
 
 
-def is_constant(value: object, copied: Container[type]) -> bool:
-    """It is the same in a result unless a task has changed it."""
+def is_copied(value: Any, copier: Copier, classes: Container[type]) -> bool:
+    """Whether it is code or a constant that has travelled by value, as these classes have."""
     kind = type(value)
-    return kind in (types.FunctionType, object) or (is_unique(value) and kind in copied)
+    if issubclass(kind, type):
+        return value in classes
+    if kind in (types.FunctionType, CACHED):
+        return not copier.is_importable(value)
+    return kind is object or (kind in classes and (is_unique(value) or issubclass(kind, enum.Enum)))
 
 
 class _OnNode(Copier):
@@ -124,13 +128,14 @@ class World:
 
     def arrive(self, contents: Any) -> None:
         _, self.objects, self.generators = contents
-        constants = []
+        constants, copier = [], _OnNode(self.modules)
         for number, one in enumerate(self.objects):
-            if is_code(one) or id(one) in self.spaces:
+            is_module = type(one) is types.ModuleType and id(vars(one)) in self.spaces
+            if is_module or id(one) in self.spaces:
                 self.numbers[id(one)] = number
-            elif is_constant(one, remaking.is_finished):
+            elif is_copied(one, copier, remaking.is_finished):
                 self.numbers[id(one)] = number
-                constants.append(one)
+                constants += [] if is_code(one) else [one]
         for one in constants:
             printer = _Printer(one)
             self._prints[id(one)] = printer.print, printer.within

@@ -1,0 +1,161 @@
+"""A fork of the program runs a few tasks again. It finds what differs, and changes nothing."""
+
+import concurrent.futures
+import contextlib
+import ctypes
+import importlib
+import os
+import random
+import tempfile
+import threading
+import time
+import uuid
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import dask
+import numpy as np
+import pytest
+import tarn
+import xarray as xr
+from conftest import new_name, run
+from tarn._graphs import forks
+
+
+@pytest.fixture
+def package(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Any:
+    """It is installed, so only the program has this `gain`."""
+    (site := tmp_path / "site-packages").mkdir()
+    (site / f"{(name := 'p' + uuid.uuid4().hex)}.py").write_text("gain = 1")
+    monkeypatch.syspath_prepend(site)
+    vars(module := importlib.import_module(name))["gain"] = 1.0002
+    return module
+
+
+def by_day(function: Callable[[Any], Any], values: Any = np.full(9, 280, "f4")) -> Any:
+    days = tarn.save(xr.DataArray(values, dims="time"), new_name()).chunk(1)
+    return days.copy(data=days.data.map_blocks(function, meta=values[:0]))
+
+
+def refusal(name: str) -> Any:
+    return pytest.raises(RuntimeError, match=f"^{name} gives another result on the nodes")
+
+
+def test_a_difference_saves_nothing_and_its_advice_works(package: Any) -> None:
+    def scaled(chunk: Any) -> Any:
+        return chunk * np.float32(package.gain)
+
+    with refusal("scaled") as raised:
+        tarn.save(result := by_day(scaled), name := new_name())
+    assert not tarn.names(name)
+    with eval(str(raised.value).rpartition("call ")[2]):
+        assert result.values.tolist() == [280] * 9
+
+
+@pytest.mark.parametrize("nothing", [np.nan, 0])
+def test_chunks_that_hold_data_are_found(package: Any, nothing: float) -> None:
+    (values := np.full(9, nothing, float))[2] = 280
+    with refusal("<lambda>"):
+        by_day(lambda chunk: chunk * package.gain, values).sum().compute()
+
+
+def test_a_difference_is_found_beside_a_time_and_after_a_draw(package: Any) -> None:
+    def report() -> Any:
+        return {"at": time.time(), "value": package.gain * np.random.default_rng().random()}
+
+    with refusal("report"):
+        dask.delayed(report)().compute(scheduler=tarn.scheduler)
+
+
+def test_what_only_the_program_would_reject_is_refused(package: Any) -> None:
+    def checked() -> None:
+        assert package.gain == 1
+
+    with refusal("checked"):
+        dask.delayed(checked)().compute(scheduler=tarn.scheduler)
+
+
+NOISE = """
+real(8) function own()
+  integer(8), save :: state = 1
+  state = mod(state * 16807, 2147483647_8)
+  own = state
+end
+real(8) function fortrans()
+  call random_number(fortrans)
+end
+real(8) function older()
+  older = rand()
+end
+"""
+
+
+def test_no_two_tasks_draw_the_same_in_compiled_code(tmp_path: Path) -> None:
+    (source := tmp_path / "noise.f90").write_text(NOISE)
+    run("gfortran", "-shared", "-fPIC", source, "-o", file := tmp_path / "noise.so")
+    library, system = ctypes.CDLL(str(file)), ctypes.CDLL("libc.so.6")
+
+    def noise(draw: Any) -> list[float]:
+        draw.restype = ctypes.c_double
+        random.seed(1)
+        return list(by_day(lambda chunk: chunk * 0 + draw(), np.ones(9)).values)
+
+    for draw in library.fortrans_, library.older_, system.drand48:
+        assert len(set(numbers := noise(draw))) == 9 and noise(draw) == numbers
+    with refusal("<lambda>"):
+        noise(library.own_)
+
+
+def test_right_programs_pass() -> None:
+    def in_pool(chunk: Any) -> Any:
+        with concurrent.futures.ThreadPoolExecutor(2) as pool:
+            return pool.submit(np.sqrt, chunk).result()
+
+    functions = [
+        in_pool,
+        lambda chunk: chunk + int(time.time()) % 100,
+        lambda chunk: chunk + os.urandom(1)[0] % 2,
+        lambda chunk: chunk + len(tempfile.mkdtemp()) * 0 + random.random() + np.random.rand(),
+    ]
+    assert all(by_day(function).values.min() > 0 for function in functions)
+
+
+def test_the_fork_changes_nothing_of_the_programs(tmp_path: Path, capfd: Any) -> None:
+    (file := tmp_path / "table").write_bytes(b"12345678")
+    opened, program = os.open(file, os.O_RDWR), os.getpid()
+    mapped = np.memmap(file, "u1", "r+")
+
+    def meddle(_: object) -> Any:
+        forks.confine(f"{tmp_path}/own")
+        changes: list[Callable[[], object]] = [
+            lambda: file.write_text("0"),
+            lambda: os.pwrite(opened, b"0", 0),
+            lambda: os.write(1, b"0"),
+            lambda: file.chmod(0),
+            lambda: os.truncate(file, 0),
+            lambda: os.kill(program, 0) or mapped.fill(0),  # type: ignore[func-returns-value]
+            file.unlink,
+        ]
+        for change in changes:
+            with contextlib.suppress(OSError):
+                change()
+        return os.read(opened, 4)
+
+    before = file.stat()
+    with forks.Fork(meddle) as fork:
+        assert fork.ask(None, 60, 60) == b"1234"
+    with forks.Fork(lambda folder: (forks.confine(folder), mapped.fill(0))) as fork:  # type: ignore
+        assert fork.ask(f"{tmp_path}/other", 60, 60) is None
+    assert (file.stat().st_ctime_ns, os.read(opened, 9)) == (before.st_ctime_ns, b"12345678")
+    assert capfd.readouterr().out == ""
+    os.close(opened)
+
+
+def test_a_lock_that_the_fork_has_lost_holds_nothing_up() -> None:
+    def locked(lock: Any = threading.Lock()) -> int:
+        with lock:
+            return 1
+
+    with locked.__defaults__[0]:  # type: ignore[index]
+        assert dask.delayed(locked)().compute(scheduler=tarn.scheduler) == 1
