@@ -23,7 +23,7 @@ from tarn import _native
 from tarn._graphs.interpreter.libraries import loaded
 
 C = ctypes.PyDLL(None)
-PR_SET_PDEATHSIG = 1
+PR_SET_PDEATHSIG = CLOSE_ON_EXEC = 1
 SECONDS_BETWEEN_LOOKS = 0.05
 THREAD_SETTERS = [
     *(f"{a}openblas_set_num_threads{b}" for a in ("", "scipy_") for b in ("", "64_")),
@@ -54,7 +54,7 @@ class Fork:
 
     def __init__(self, work: Callable[[Any], object]) -> None:
         # The question is in memory, so that to give it never waits for the fork.
-        self._question = os.memfd_create("tarn-witness")
+        self._question = C.memfd_create(b"tarn-witness", CLOSE_ON_EXEC)  # conda's `os` lacks it.
         (asking, self._asking), (self._answers, answers) = os.pipe(), os.pipe()
         parent, own = os.getpid(), threading.get_native_id()
         others = {one.native_id or own for one in threading.enumerate()} - {own}
