@@ -36,6 +36,15 @@ TEST_F(CatalogState, ALateCopyOfAnAcknowledgedCallIsRefused) {
   EXPECT_THAT(names(), IsEmpty());
 }
 
+TEST_F(CatalogState, AnotherUsersCallInASessionEndsNoneOfItsRecords) {
+  constexpr std::uint64_t kBobs = std::uint64_t{9} << kSequenceBits;
+  const ArrayId created = apply(1, create("a")).array;
+  apply(kBobs, create("b"), "bob", kBobs);
+  state = *State::load(flatten(state.save()));
+  EXPECT_EQ(apply(1, create("a")).array, created);
+  EXPECT_TRUE(apply(2, create("c")).status.ok());
+}
+
 TEST_F(CatalogState, AnExpiredSessionsRetryIsNotTakenForANewCall) {
   apply(1, create("a"));
   apply(2, Remove{"a"});

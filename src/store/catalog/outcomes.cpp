@@ -18,12 +18,31 @@ Outcome expired() {
 
 Outcome Outcomes::once(const CallId& call, std::uint64_t oldest,
                        const std::function<Outcome()>& apply) {
-  table_.acknowledge(call.session, call, hour_, oldest);
-  if (table_.has_forgotten(call.session, call)) return expired();
-  if (const Outcome* recorded = table_.find(call.session, call)) return *recorded;
+  table_.acknowledge(key_of(call), call, hour_, oldest);
+  if (table_.has_forgotten(key_of(call), call)) return expired();
+  if (const Outcome* recorded = table_.find(key_of(call), call)) return *recorded;
   Outcome outcome = apply();
-  table_.close(call.session, call, hour_, outcome);
+  table_.close(key_of(call), call, hour_, outcome);
   return outcome;
+}
+
+// An older session's user shows in its sequence numbers.
+void Outcomes::read_from(wire::Reader& reader) {
+  OlderSessions older;
+  ByUser newer;
+  auto stored = std::tie(older, hour_, hour_began_s_, table_.expired, newer);
+  reader.get(stored);
+  table_.sessions = std::move(newer.sessions);
+  for (auto& [id, session] : older) {
+    const std::uint64_t sequence =
+        session.records.empty() ? session.oldest : session.records.begin()->first;
+    table_.sessions[key_of({id, sequence})] = std::move(session);
+  }
+}
+
+void Outcomes::write_to(wire::Writer& writer) const {
+  writer.put(OlderSessions{});
+  writer.put(std::tie(hour_, hour_began_s_, table_.expired, table_.sessions));
 }
 
 void Outcomes::end_hour(std::uint64_t hour, std::int64_t born_before_s) {

@@ -17,7 +17,7 @@ class Outcomes {
 
   // Whether once() would apply the call.
   bool is_open(const CallId& call) const {
-    return !table_.has_forgotten(call.session, call) && table_.find(call.session, call) == nullptr;
+    return !table_.has_forgotten(key_of(call), call) && table_.find(key_of(call), call) == nullptr;
   }
 
   bool empty() const { return table_.sessions.empty(); }
@@ -29,10 +29,23 @@ class Outcomes {
   // For the replay of older logs.
   void expire_as_format_3(std::uint32_t now_s);
 
-  TARN_FIELDS(table_.sessions, hour_, hour_began_s_, table_.expired)
+  void write_to(wire::Writer& writer) const;
+  void read_from(wire::Reader& reader);
 
  private:
-  blocks::SessionTable<std::uint64_t, std::uint64_t, Outcome> table_;
+  // Users can learn each other's sessions, and must not be able to end another's records.
+  using Key = std::pair<std::uint64_t, UserNumber>;
+  static Key key_of(const CallId& call) { return {call.session, user_of(call)}; }
+
+  using Table = blocks::SessionTable<Key, std::uint64_t, Outcome>;
+  using OlderSessions = std::map<std::uint64_t, Table::Session>;
+  struct ByUser {
+    static constexpr std::uint32_t kSinceFormat = 8;
+    decltype(Table::sessions) sessions;
+    TARN_FIELDS(sessions)
+  };
+
+  Table table_;
   std::uint64_t hour_ = 0;
   std::uint32_t hour_began_s_ = 0;  // Only for format 3.
 };
