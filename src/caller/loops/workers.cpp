@@ -195,6 +195,7 @@ Status Workers::ask_if_cancelled() {
   const node::CheckCancelled question{message_.program};
   lock.unlock();
   const std::vector<NodeId> nodes = connection_.map()->catalog;
+  const auto refusal = std::make_shared<Status>();  // Of its key.
   const Result<bool> have_most_answered = connection_.ask<bool>([&](store::Client&,
                                                                     Done<bool> done) {
     struct Awaited {
@@ -203,10 +204,12 @@ Status Workers::ask_if_cancelled() {
     };
     connection_.transport().call_each(
         requests_for(nodes, {}, question), {},
-        [this, left = std::make_shared<Awaited>(Awaited{nodes.size(), nodes.size() / 2 + 1}),
+        [this, refusal,
+         left = std::make_shared<Awaited>(Awaited{nodes.size(), nodes.size() / 2 + 1}),
          done = std::move(done)](std::size_t, const Result<Buffer>& reply) {
           const std::lock_guard relock(mutex_);
           note_if_cancelled(reply.status());
+          if (reply.code() == Code::kDenied) *refusal = reply.status();
           if (left->answers > 0 && ((reply.ok() && --left->answers == 0) || --left->replies == 0))
             done(left->answers == 0);
         });
@@ -214,6 +217,7 @@ Status Workers::ask_if_cancelled() {
   lock.lock();
   awaits_catalog_ = have_most_answered.ok() && !*have_most_answered;
   if (!cancellation_.ok() || !awaits_catalog_) return cancellation_;
+  if (!refusal->ok()) return *refusal;
   return fault(Code::kBusy,
                "most of the catalog's nodes must answer before workers start, as the program may "
                "have been cancelled");
