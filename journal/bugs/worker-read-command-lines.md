@@ -6,4 +6,4 @@
 - **Fix:** the node opens `/proc` for a user's worker. It gives the system's files, the process's own, and its descendants' sizes and states.
 - **Test:** `ConfinementTest.ShowsOthersCommandLinesOnlyToTheOneUser`.
 - **Cost:** each open that the node declines takes it one more look-up. That was not measured.
-- **Left:** where the node can't open files for a worker, all of `/proc` stays readable.
+- **Later:** where the node couldn't open files for a worker, all of `/proc` stayed readable. Such a node now refuses users' workers (`node.UnderAnotherListenerTest`).

@@ -44,8 +44,8 @@ void warn_of_no_loans(const char* cause) {
   static std::once_flag warned;
   std::call_once(warned, [&] {
     spdlog::warn(
-        "workers can't read /usr/local or what --allow-read names, as {}. With --one-user, the "
-        "operator's can read those, and backups too",
+        "only the operator's workers can start, and only with --one-user, as {}. They can read "
+        "backups",
         cause);
   });
 }

@@ -152,6 +152,8 @@ TEST(UnderAnotherListenerTest, TheOneUserStillReadsFiles) {
   ASSERT_EQ(program.start().message, "");
   EXPECT_EQ(program.probe("read", elsewhere.path() / "table.txt"), "ok");
   EXPECT_EQ(program.probe("read", cluster.folder() / "node.key"), "refused");
+  Program anns(cluster, "ann");
+  EXPECT_THAT(anns.start().message, ::testing::HasSubstr("other users' processes"));
   // An open bug: see journal/bugs/worker-read-a-backup.md.
   if (program.probe("read", elsewhere.path() / "backups/manifests/000001") == "ok")
     GTEST_SKIP() << "expected to fail: only the node can tell a backup from other files";

@@ -42,9 +42,13 @@ Status borrow_files(FileRules& rules, const std::vector<os::Path>& lent, bool is
     rules.loader = LentFiles({lent, rules.hidden, is_trusted}).open_loader_of(executable);
     const Result<bool> lends = refer_opens(os::Descriptor(lender));
     if (!lends.ok()) return lends.status();
-    if (!is_trusted && *lends) std::erase(rules.readable, "/proc");  // See lent_proc.hpp.
-    if (is_trusted && !*lends)
-      rules.readable.insert(rules.readable.end(), lent.begin(), lent.end());
+    if (!is_trusted && !*lends) {
+      return fault(Code::kDenied,
+                   "its node can't keep it from other users' processes. The node needs "
+                   "kernel.yama.ptrace_scope to be 0 or 1, and no other seccomp listener");
+    }
+    if (!is_trusted) std::erase(rules.readable, "/proc");  // See lent_proc.hpp.
+    if (!*lends) rules.readable.insert(rules.readable.end(), lent.begin(), lent.end());
   }
   for (auto* paths : {&rules.readable, &rules.hidden, &rules.writable})
     *paths = without_links(std::move(*paths));
