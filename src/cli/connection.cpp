@@ -13,7 +13,7 @@ Status finish_rekeying(const config::Cluster& cluster) {
   if (!pending.ok()) return {};
   const auto nodes = config::read_node_key(cluster.node_key);
   if (!nodes.ok() || config::make_client_key(*nodes, "", 0)->secret != pending->secret) return {};
-  const Status written = config::write_key(cluster.client_key, *pending);
+  const Status written = replace_key(cluster.client_key, *pending);
   if (std::error_code error; written.ok())
     std::filesystem::remove(pending_operators_key(cluster), error);
   return written;

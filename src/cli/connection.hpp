@@ -1,6 +1,9 @@
 // A command's connection to a cluster, with calls that block.
 #pragma once
 
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include <map>
 #include <memory>
 #include <optional>
@@ -10,6 +13,20 @@
 #include "net/sockets.hpp"
 
 namespace tarn::cli {
+
+// Whoever reads the file through a link, or as its owner, gets the new key.
+template <class Key>
+Status replace_key(const os::Path& file, const Key& key) {
+  std::error_code error;
+  const os::Path real = std::filesystem::canonical(file, error);
+  struct stat old {};
+  if (error || ::stat(real.c_str(), &old) != 0) return config::write_key(file, key);
+  Status written = config::write_key(real, key);
+  if (!written.ok() || old.st_uid == ::geteuid() ||
+      ::chown(real.c_str(), old.st_uid, old.st_gid) == 0)
+    return written;
+  return os::system_fault(errno, "give the new " + real.string() + " to the old one's owner");
+}
 
 // Where `tarn rekey` puts the operator's new key, until it has replaced the nodes'.
 os::Path pending_operators_key(const config::Cluster& cluster);
