@@ -9,7 +9,8 @@
 #include "cli/local_cluster.hpp"
 #include "cli/store_connection.hpp"
 #include "cli/survey.hpp"
-#include "store/catalog/limits.hpp"
+#include "store/catalog/allowances.hpp"
+#include "store/client/cluster.hpp"
 
 namespace tarn::cli {
 namespace {
@@ -114,21 +115,24 @@ Status set_class(StoreConnection& store, const UserOptions& options) {
 }
 
 Status list_users(StoreConnection& store, const UserOptions& /*options*/) {
-  const auto arrays =
-      store.ask<std::vector<catalog::ArrayInfo>>(&store::Client::list, std::string());
-  if (!arrays.ok()) return arrays.status();
-  std::vector<const catalog::ArrayInfo*> all;
-  for (const catalog::ArrayInfo& array : *arrays) all.push_back(&array);
-  std::map<std::string_view, catalog::Usage> used;
-  for (const auto& [payer, paid] : catalog::by_payer(all))
-    for (const catalog::ArrayInfo* array : paid) used[payer].add(*array);
-  const std::string& asker = store.connection().user();
-  fmt::print("{:<32} {:<8} {:>12} {:>12}  {}\n", "USER", "KEY", "ARRAYS", "QUOTA", "CLASS");
+  Connection& connection = store.connection();
+  auto use = connection.await<catalog::ListUse::Reply>(
+      [&](auto done) { store.client().cluster().call(catalog::ListUse{}, done); });
+  if (!use.ok()) return use.status();
+  catalog::BytesByUser unsaved;
+  for (const auto& [node, reply] :
+       connection.ask_each(connection.node_ids(), catalog::GetUnsaved{}))
+    for (const auto& [user, bytes] : reply.ok() ? *reply : catalog::BytesByUser{})
+      unsaved[user] += bytes;
+  static constexpr std::string_view kRow = "{:<32} {:<8} {:>12} {:>12} {:>12} {:>12} {:>12}  {}\n";
+  fmt::print(kRow, "USER", "KEY", "ARRAYS", "QUOTA", "UNFINISHED", "UNSAVED", "DELETED", "CLASS");
   for (const auto& [name, user] : store.map().users) {
-    fmt::print("{:<32} {:<8} {:>12} {:>12}  {}\n", name, user.revoked ? "revoked" : "valid",
-               asker.empty() || asker == name ? format_bytes(used[name].bytes()) : "-",
-               user.quota_bytes ? format_bytes(*user.quota_bytes) : "none",
-               class_name(user.granted.highest));
+    const auto shown = [is_known = connection.user().empty() || connection.user() == name](
+                           std::uint64_t bytes) { return is_known ? format_bytes(bytes) : "-"; };
+    const catalog::Use& own = (*use)[name];
+    fmt::print(kRow, name, user.revoked ? "revoked" : "valid", shown(own.arrays),
+               user.quota_bytes ? format_bytes(*user.quota_bytes) : "none", shown(own.unfinished),
+               shown(unsaved[user.number]), shown(own.deleted), class_name(user.granted.highest));
   }
   return {};
 }

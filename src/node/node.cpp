@@ -8,6 +8,7 @@
 #include <asio/signal_set.hpp>
 
 #include <csignal>
+#include <cstring>
 #include <thread>
 
 #include "backup/service.hpp"
@@ -195,6 +196,7 @@ class Node {
     if (!key.ok()) return key.status();
     if (key->founding != 0) adopted_ = static_cast<replication::FoundingId>(key->founding);
     adoption_ends_shares_ = key->ends_shares;
+    std::memcpy(&key_mark_, config::derive(key->secret, "mark", "").data(), sizeof key_mark_);
     auto transport = despite_predecessor(
         [&] { return net::make_node_transport(loop_, cluster_, options_.id, *key); });
     if (!transport.ok()) return transport.status();
@@ -246,12 +248,19 @@ class Node {
     settings.catalog.keep_deleted = std::chrono::seconds(cluster_.keep_deleted_s);
     settings.catalog.repair_after = std::chrono::seconds(cluster_.repair_after_s);
     settings.catalog.adoption_ends_shares = adoption_ends_shares_;
+    settings.catalog.key_mark = key_mark_;
     settings.catalog.threads = cluster_.threads;
     settings.catalog.is_faulty = [this](NodeId node) {
       return health_ && health_->is_faulty(node);
     };
     settings.catalog.disk_was_short_lately = [this] {
       return supervisor_ && supervisor_->was_disk_short_lately();
+    };
+    settings.catalog.workers_files = [this] {
+      return supervisor_ ? supervisor_->files() : std::map<std::string, std::uint64_t>{};
+    };
+    settings.catalog.take_disk_below = [this](ProgramClass higher, const auto& uploaders) {
+      return supervisor_ && supervisor_->take_disk_below(higher, uploaders);
     };
     settings.catalog.on_map = [this](const catalog::ClusterMap& map) { follow(map); };
     const config::Order order(options_.cluster_file, cluster_.id);
@@ -307,7 +316,7 @@ class Node {
     supervisor_.emplace(
         loop_, *transport_, options_.id, folder, last_leftover_, options,
         [this](const std::string& user) { return key_of(user); },
-        [this](const std::string& user) { return class_of(user); });
+        [this](const std::string& user) { return class_of(user); }, server_->allowances());
     supervisor_->time_writes_with(disk_->stopwatch());
     supervisor_->set_cluster_size(cluster_.nodes.size());
     return {};
@@ -381,6 +390,7 @@ class Node {
   CoreShare cores_;
   std::optional<replication::FoundingId> adopted_;
   bool adoption_ends_shares_ = false;
+  std::uint64_t key_mark_ = 0;
   Status confinement_ = check_confinement();
   catalog::ClusterMap first_map_;
   os::Descriptor pid_file_;

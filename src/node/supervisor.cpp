@@ -76,7 +76,7 @@ void reply(const Done<>& done, const Status& status) {
 
 Supervisor::Supervisor(net::EventLoop& loop, net::NodeTransport& transport, NodeId self,
                        const os::Path& folder, std::uint64_t used, WorkerOptions options,
-                       KeyOf key_of, ClassOf class_of)
+                       KeyOf key_of, ClassOf class_of, catalog::Allowances& allowances)
     : loop_(loop),
       transport_(transport),
       self_(self),
@@ -85,6 +85,7 @@ Supervisor::Supervisor(net::EventLoop& loop, net::NodeTransport& transport, Node
       launches_(used),
       key_of_(std::move(key_of)),
       class_of_(std::move(class_of)),
+      allowances_(allowances),
       executables_(loop, folder, kExecutableCacheBytes, used),
       pulse_(loop, folder),
       shortage_(loop, folder),
@@ -369,7 +370,8 @@ void Supervisor::spawn(const WorkerHandle& worker, ExecutableCache::Executable e
                      worker->addresses,
                      worker->demand.load == Load::kHeavy ? niceness_of(worker->demand.program_class)
                                                          : kNicenessOfLightLoad,
-                     worker->owner.user},
+                     worker->owner.user,
+                     worker->demand.program_class},
                     [this, worker, scratch, kills = oom_kills()](const Ending& ending) {
                       process_ended(worker, ending, oom_kills() > kills);
                       clean_up(scratch);
@@ -489,11 +491,15 @@ void Supervisor::enforce_limits(const WorkerHandle& worker) {
         worker->is_being_measured = false;
         if (!is_current(worker)) return;
         const auto excess = excess_of(*use, worker->harmless_bytes, options_, is_trusted(*worker));
-        if (!excess) return;
-        const Status reason = as_own_failure(no_worker(*worker, *excess));
-        spdlog::warn("{}", reason.message);
-        end(worker, reason);
+        if (!excess) return note_files(worker, use->file_bytes);
+        end_as_own_failure(worker, *excess);
       });
+}
+
+void Supervisor::end_as_own_failure(const WorkerHandle& worker, std::string_view what_happened) {
+  const Status reason = as_own_failure(no_worker(*worker, what_happened));
+  spdlog::warn("{}", reason.message);
+  end(worker, reason);
 }
 
 // The workers that replace those it ends are spared, or a loop might start again for ever beside a

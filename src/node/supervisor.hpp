@@ -18,6 +18,7 @@
 #include "node/pinned_files.hpp"
 #include "node/worker_launcher.hpp"
 #include "node/worker_limits.hpp"
+#include "store/catalog/allowances.hpp"
 
 namespace tarn::node {
 
@@ -33,7 +34,7 @@ class Supervisor {
   // The names that it gives in `folder` have numbers above `used`.
   Supervisor(net::EventLoop& loop, net::NodeTransport& transport, NodeId self,
              const os::Path& folder, std::uint64_t used, WorkerOptions options, KeyOf key_of,
-             ClassOf class_of);
+             ClassOf class_of, catalog::Allowances& allowances);
 
   std::vector<WorkerStatus> status(const net::Caller& caller) const;
   // As in NodeStatus.
@@ -42,6 +43,11 @@ class Supervisor {
   std::vector<pid_t> processes() const;
   bool has_heavy_load(ProgramClass program_class) const;
   bool was_disk_short_lately() const { return shortage_.is_recent(); }
+  // The bytes of each user's workers' files, when they were last measured.
+  std::map<std::string, std::uint64_t> files() const;
+  // Ends the workers of lower classes that have files, or whose users are among the `uploaders`,
+  // and for a while lets those classes have no files. Gives whether it ended any.
+  bool take_disk_below(ProgramClass program_class, const std::set<std::string>& uploaders);
   // Gives whether any worker says that it has work.
   void ask_for_work(std::function<void(bool)> done);
 
@@ -82,6 +88,7 @@ class Supervisor {
     os::Path scratch;
     os::Path scratch_as_told;          // Its absolute path when the worker started.
     std::uint64_t harmless_bytes = 0;  // See excess_of().
+    std::uint64_t file_bytes = 0;
     bool is_being_measured = false;
     std::shared_ptr<PinnedFiles> pinned;  // Null if it is spared, or offloaded work has them.
     int ticks_since_pinned = 0;
@@ -129,8 +136,13 @@ class Supervisor {
   void ping(const WorkerHandle& worker);
   void await_answer(const WorkerHandle& worker);
   void enforce_limits(const WorkerHandle& worker);
+  void end_as_own_failure(const WorkerHandle& worker, std::string_view what_happened);
   void free_deleted_files(const WorkerHandle& worker);
   void schedule_tick(Duration delay);
+
+  // These are in supervisor_disk.cpp.
+  void note_files(const WorkerHandle& worker, std::uint64_t bytes);
+  void give_way(const WorkerHandle& worker);
 
   // These are in supervisor_shares.cpp.
   static void review_priority(Worker& worker, Duration tick);
@@ -153,6 +165,8 @@ class Supervisor {
   std::uint64_t launches_;
   KeyOf key_of_;
   ClassOf class_of_;
+  catalog::Allowances& allowances_;
+  std::map<ProgramClass, Time> disk_kept_for_;  // Until when lower classes may have no files.
   ExecutableCache executables_;
   DiskPulse pulse_;
   DiskShortage shortage_;

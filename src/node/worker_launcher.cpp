@@ -49,8 +49,8 @@ std::vector<std::string> confinement_arguments(const WorkerOptions& options,
 }
 
 std::vector<std::string> environment_of(const WorkerOptions& options, const WorkerLaunch& worker) {
-  const WorkerSetup setup{worker.address, options.threads, options.memory_bytes,
-                          worker.allowance_bytes, options.disk_bytes};
+  const WorkerSetup setup{worker.address,         options.threads,    options.memory_bytes,
+                          worker.allowance_bytes, options.disk_bytes, worker.program_class};
   const Buffer encoded = wire::encode_flat(setup);
   std::vector<std::string> environment{
       fmt::format("{}={}", kWorkerVariable, absl::BytesToHexString(std::string(encoded.text()))),

@@ -33,6 +33,7 @@ struct WorkerLaunch {
   std::string addresses;  // As in StartWorker.
   int niceness = 0;       // Above its node's.
   std::string user;
+  ProgramClass program_class = ProgramClass::kNormal;
 };
 
 struct StartedWorker {

@@ -21,7 +21,8 @@ struct WorkerSetup {
   std::uint64_t memory_bytes = 0;     // The node's, or 0 for no limit.
   std::uint64_t allowance_bytes = 0;  // This worker's share of it at first.
   std::uint64_t disk_bytes = 0;       // What it may spill to disk, or 0 for no limit.
-  TARN_FIELDS(address, threads, memory_bytes, allowance_bytes, disk_bytes)
+  ProgramClass program_class = ProgramClass::kNormal;
+  TARN_FIELDS(address, threads, memory_bytes, allowance_bytes, disk_bytes, program_class)
 };
 
 // The descriptors under which a worker inherits its ends of the sockets to its node.

@@ -64,6 +64,7 @@ void keep_program_in_memory() {
   const auto transport = net::make_worker_transport(loop, setup.address, node::inherited_sockets(),
                                                     [] { std::_Exit(EXIT_FAILURE); });
   store::Client store(*transport, {setup.address.node}, {.near = setup.address.node});
+  store.set_snapshots_class(setup.program_class);
   store.replicas().keep_uploads_within(net::Intake(setup.memory_bytes).most_bytes());
   const auto show_node_full_disk = [&] {
     std::ignore = await(loop, [&](Done<> done) {

@@ -17,6 +17,7 @@
 #include "store/blobs/protocol.hpp"
 #include "store/blocks/protocol.hpp"
 #include "store/blocks/steps.hpp"
+#include "store/catalog/allowances.hpp"
 #include "store/catalog/protocol.hpp"
 #include "store/server/founding.hpp"
 
@@ -86,7 +87,9 @@ const std::map<net::Method, const char*> kOpenToUsers{
     {catalog::Pause::kMethod, "the directory checks the user's right"},
     {catalog::ReadCopy::kMethod, "tokens are private to their user"},
     {catalog::WithdrawClaim::kMethod, "is ignored unless the claim is the user's own"},
-    {catalog::MakeRoom::kMethod, "does nothing unless some node is short of room"},
+    {catalog::MakeRoom::kMethod, "takes only the user's own, unless some node is short of room"},
+    {catalog::ListUse::kMethod, "gives only the user's own"},
+    {catalog::GetUnsaved::kMethod, "gives only the user's own"},
     {catalog::FinishRemoval::kMethod, "only hastens what was decided"}};
 
 class RequestsTest : public ::testing::Test {

@@ -290,9 +290,9 @@ TEST_F(SharedCoordinates, TakeNoEdit) {
 
 TEST_F(Clones, AUsersWordAlonePurgesNothing) {
   remove("a");
-  EXPECT_THAT(run(bob, &Client::make_room), Gives(false));
+  EXPECT_THAT(run(ann, &Client::make_room), Gives(false));
   crash(NodeId{2});
-  EXPECT_THAT(run(bob, &Client::make_room), Gives(false));
+  EXPECT_THAT(run(ann, &Client::make_room), Gives(false));
   EXPECT_EQ(undelete(ann, "a"), Code::kOk);
 }
 
@@ -300,7 +300,7 @@ TEST_F(Clones, AWantOfRoomThatIsLongOverPurgesNothing) {
   remove("a");
   crowd_a_disk_briefly();
   world.run_for(40s);
-  EXPECT_THAT(run(bob, &Client::make_room), Gives(false));
+  EXPECT_THAT(run(ann, &Client::make_room), Gives(false));
   EXPECT_THAT(run(admin, &Client::make_room), Gives(false));
   EXPECT_EQ(kept_for(ann), 1);
 }
@@ -313,7 +313,7 @@ TEST_F(Clones, RoomIsMadeFromWhoeverHoldsMostOnTheDisk) {
   ASSERT_THAT(fill(bob, make(bob, "b")->id, kOne, 1), IsOk());
   ASSERT_THAT(run(bob, &Client::remove, "b"), Gives(true));
   crowd_a_disk_briefly();
-  EXPECT_THAT(run(bob, &Client::make_room), Gives(true));
+  EXPECT_THAT(run(admin, &Client::make_room), Gives(true));
   EXPECT_EQ(kept_for(ann), 2);
   EXPECT_EQ(kept_for(bob), 0);
 }
@@ -329,11 +329,11 @@ TEST_F(Clones, OneUsersOldVersionsPushOutNobodyElsesDeletedArrays) {
   }
   world.run_for(10s);
   crowd_a_disk_briefly();
-  EXPECT_THAT(run(bob, &Client::make_room), Gives(false));
+  EXPECT_THAT(run(admin, &Client::make_room), Gives(false));
   EXPECT_EQ(kept_for(ann), 1);
   snapshots.clear();
   world.run_for(15s);
-  EXPECT_THAT(run(bob, &Client::make_room), Gives(true));
+  EXPECT_THAT(run(admin, &Client::make_room), Gives(true));
 }
 
 TEST_F(Clones, AWriteStopsWaitingForRoomThatKeepsComingInVain) {
@@ -359,10 +359,11 @@ TEST_F(Clones, AWriteStopsWaitingForRoomThatKeepsComingInVain) {
 TEST_F(Clones, TheOldestDeletedArraysMakeRoomFirst) {
   crowd_a_disk_briefly();
   ASSERT_EQ(copy(ann, "a", "b"), Code::kOk);
-  EXPECT_THAT(run(bob, &Client::make_room), Gives(false));
+  EXPECT_THAT(run(ann, &Client::make_room), Gives(false));
   remove("a");
   remove("b");
-  EXPECT_THAT(run(bob, &Client::make_room), Gives(true));
+  EXPECT_THAT(run(bob, &Client::make_room), Gives(false)) << "they are not his";
+  EXPECT_THAT(run(ann, &Client::make_room), Gives(true));
   EXPECT_EQ(undelete(ann, "a"), Code::kNotFound);
   EXPECT_EQ(undelete(ann, "b"), Code::kOk);
 }

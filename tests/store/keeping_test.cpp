@@ -73,6 +73,13 @@ TEST_P(Keeping, OutlastsClocksThatWereSlowAtTheRemoval) {
   expect_its_whole_time();
 }
 
+TEST_P(Keeping, EndsInTimeThoughClocksWereFastAtTheRemoval) {
+  set_clocks(std::chrono::abs(leap()));
+  remove();
+  set_clocks({});
+  expect_its_whole_time();
+}
+
 TEST_P(Keeping, OutlastsLeapsOfTheSteadyClocks) {
   remove();
   for (int count = 0; count < 50; ++count) {

@@ -104,13 +104,25 @@ class Leases {
         renew();
       }
     }).detach();
+    std::thread([this] {  // A renewal may wait for a long save.
+      while (true) {
+        std::this_thread::sleep_for(std::chrono::seconds(1));
+        try {
+          if (const std::set<std::string> held = names(); !held.empty()) library::show_use_of(held);
+        } catch (const Error&) {  // The program itself is told why it has no cluster.
+        }
+      }
+    })
+        .detach();
+  }
+
+  std::set<std::string> names() {
+    const std::lock_guard lock(mutex_);
+    return names_;
   }
 
   void renew() {
-    std::unique_lock lock(mutex_);
-    const std::set<std::string> names = names_;
-    lock.unlock();
-    for (const std::string& name : names) {
+    for (const std::string& name : names()) {
       try {
         set_attributes(name, {});
       } catch (const Error&) {  // No array has the name just now, or the next try will do.

@@ -69,6 +69,16 @@ bool is_removable(const std::string& name) {
                     record.ok() ? catalog::name_of_user(record->owner) : "another user"));
 }
 
+void show_use_of(const std::set<std::string>& pending) {
+  const auto& connection = program("keeping an array").connection;
+  const auto map = connection->map();
+  std::vector<net::Request> requests;
+  for (const NodeId node : catalog::holders_of(*map, kCatalogGroup))
+    for (const std::string& name : pending)
+      requests.push_back(net::request({node}, catalog::Open{name}));
+  connection->tell_each(std::move(requests));
+}
+
 bool does_catalog_answer() {
   loops::Program& running = program("reaching the catalog");
   const auto map = running.connection->map();

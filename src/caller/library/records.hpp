@@ -32,6 +32,8 @@ std::optional<Record> find_record(const std::string& name);
 bool is_removable(const std::string& name);
 // Empty if the array is gone, or this user may not read it.
 std::optional<std::string> name_now(ArrayId array);
+// Tells the catalog, without waiting, that this program is still there. See catalog::Unfinished.
+void show_use_of(const std::set<std::string>& pending);
 // Whether most of the catalog's nodes answer a ping, which takes a few seconds at most.
 bool does_catalog_answer();
 Description description_of(const Record& record);

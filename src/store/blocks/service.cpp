@@ -447,15 +447,28 @@ Leftovers Service::leftovers(const std::set<ArrayId>& arrays) const {
     }
     for (const auto& [blob, block] : member.replica->state().versions().current_blobs())
       left.current[block.array] += blobs.store().size_of({group, blob});
-    for (const auto& unsaved :
-         {blobs.unreferenced(group), member.replica->state().transactions().blobs()}) {
-      for (const BlobId& blob : unsaved)
-        left.unsaved[user_of(blob.call)] +=
-            storage::round_up_to_page(blobs.store().size_of({group, blob}));
-    }
   }
   left.margin = blobs.store().usage().margin;
   return left;
+}
+
+// A closed call's blobs, which include released versions, are about to be erased.
+std::map<UserNumber, std::uint64_t> Service::uploads() const {
+  const blobs::Service& blobs = parts_->node.blobs;
+  std::map<UserNumber, std::uint64_t> bytes;
+  for (const auto& [group, member] : parts_->members) {
+    const GroupState& state = member.replica->state();
+    for (const auto& unsaved : {blobs.unreferenced(group), state.transactions().blobs()}) {
+      for (const BlobId& blob : unsaved) {
+        if (state.is_closed(blob.call)) continue;
+        bytes[user_of(blob.call)] +=
+            storage::round_up_to_page(blobs.store().size_of({group, blob}));
+      }
+    }
+    for (const auto& [call, staged] : state.transactions().writes())
+      bytes[user_of(call)] += staged.bytes;
+  }
+  return bytes;
 }
 
 std::map<GroupId, Estate> Service::estates() const {

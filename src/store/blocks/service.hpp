@@ -57,6 +57,8 @@ class Service {
   std::vector<Reader> readers() const;
   // Takes time for each block of these arrays, and each old version.
   Leftovers leftovers(const std::set<ArrayId>& arrays) const;
+  // The bytes of the blobs and staged patches of each user's open calls.
+  std::map<UserNumber, std::uint64_t> uploads() const;
   std::map<GroupId, Estate> estates() const;
   // Begins a group that no disk has a log of with the blocks that a forebear's replica holds here.
   // It may fail, and can be repeated.

@@ -137,17 +137,22 @@ Selection Directory::selection_of(const Undelete& undelete) const {
                                       std::ranges::any_of(deleted_.arrays, had_the_name));
 }
 
-// What this user removed goes before what another did.
+// If several users have had the name, the operator gets the last array of the one whose array the
+// operator last removed.
 std::map<std::string, Deletion> Directory::chosen_by(const Undelete& undelete,
                                                      const std::string& user) const {
   const Selection selection = selection_of(undelete);
   std::map<std::string, Deletion> chosen;
+  std::set<std::string_view> removed_by_user;
   for (const Deletion& deletion : deleted_.arrays) {
     if (!deletion.is_open_to(user) ||
         !selection.includes(deletion.name, array_of(deletion).standing.is_tag))
       continue;
     Deletion& best = chosen.try_emplace(deletion.name, deletion).first->second;
-    if (deletion.remover == user || best.remover != user) best = deletion;
+    if (deletion.remover == user || !removed_by_user.contains(deletion.name) ||
+        (undelete.choice.is_owners_last && deletion.owner == best.owner))
+      best = deletion;
+    if (deletion.remover == user) removed_by_user.insert(deletion.name);
   }
   return chosen;
 }

@@ -149,6 +149,9 @@ class Directory {
                      std::span<const ArrayInfo> more = {}) const;
   // What the arrays that the user may write count for. It looks at every array.
   std::uint64_t bytes_writable_by(const std::string& user) const;
+  // By user. It looks at every array.
+  ListUse::Reply use() const;
+  std::vector<const NamedArray*> starting_with(std::string_view prefix) const;
   // Removes the owner's coordinates that removed arrays have left, unless some array, or `wanted`,
   // has them.
   void remove_left_coordinates(const ArrayInfo& wanted);
@@ -326,7 +329,6 @@ class Directory {
   Status check_free(const std::string& name) const;
   // Refuses further arrays that the catalog, or the share of the first one's owner, can't hold.
   Status make_room_for(std::span<const ArrayInfo> added, const QuotaOf& quota_of);
-  std::vector<const NamedArray*> starting_with(std::string_view prefix) const;
   Status check_owned(const std::string& name, const Origin& origin) const;
   // Refuses an array that is in doubt.
   Status check_sound(std::string_view name) const;

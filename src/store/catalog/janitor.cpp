@@ -180,7 +180,9 @@ void Janitor::tick() {
   replica_.propose(entry::Tick{directory.now_s()}, [this](const Result<Outcome>& logged) {
     if (!logged.ok()) return;
     tick();
-    scheduler_.after(kSpan, [this] { tick(); });
+    scheduler_.after(kSpan, [this, timer = ++timers_] {
+      if (timer == timers_) tick();
+    });
   });
 }
 

@@ -77,6 +77,7 @@ class Janitor {
   Replica& replica_;
   Arbiter& arbiter_;
   blocks::Router router_;
+  std::uint64_t timers_ = 0;   // Only the last one that was set moves the clock on.
   bool taking_stock_ = false;  // Unasked.
   bool taking_old_steps_ = false;
   int recording_ = 0;  // Drops that are done, and on their way into the log.

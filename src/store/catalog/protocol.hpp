@@ -429,7 +429,13 @@ struct Undelete {
   std::string from;
   std::optional<std::string> to;
   OldNames old_names;
-  TARN_FIELDS(from, to, old_names)
+  // Set by the catalog's leader. Earlier logs took an owner's last array that the caller removed.
+  struct Choice {
+    static constexpr std::uint32_t kSinceFormat = 8;
+    bool is_owners_last = false;
+    TARN_FIELDS(is_owners_last)
+  } choice;
+  TARN_FIELDS(from, to, old_names, choice)
 };
 
 using Edit =
@@ -561,11 +567,13 @@ struct ListDeleted {
   TARN_FIELDS(prefix)
 };
 
-// What room is wanted for. Each counts more disks as short than the one before.
-enum class RoomFor : std::uint8_t { kUpkeep, kWrite, kWorker };
+// What room is wanted for. Each counts more disks as short than the one before, but for kQuota,
+// which is about no disk.
+enum class RoomFor : std::uint8_t { kUpkeep, kWrite, kWorker, kQuota };
 
-// Says that a disk had no room, so deleted arrays must go, if some node bears that out. Gives
-// whether room is being made, and it is worth trying again soon.
+// Says that a disk had no room. If some node bears that out, lower classes' workers give way, or
+// else deleted arrays: see purger.hpp. Gives whether room is being made, and it is worth trying
+// again soon.
 struct MakeRoom {
   static constexpr net::Method kMethod = 452;
   static constexpr net::Lane kLane = net::Lane::kControl;
@@ -573,7 +581,25 @@ struct MakeRoom {
   static constexpr GroupId group = kCatalogGroup;
 
   RoomFor need = RoomFor::kWrite;
-  TARN_FIELDS(need)
+  ProgramClass program_class = ProgramClass::kNormal;
+  TARN_FIELDS(need, program_class)
+};
+
+// In bytes, as quotas count them.
+struct Use {
+  std::uint64_t arrays = 0;
+  std::uint64_t unfinished = 0;  // Those of them that have no name yet.
+  std::uint64_t deleted = 0;
+  TARN_FIELDS(arrays, unfinished, deleted)
+};
+
+// Gives the caller's, or for the operator everybody's. Linearizable.
+struct ListUse {
+  static constexpr net::Method kMethod = 458;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = std::map<std::string, Use>;
+  static constexpr GroupId group = kCatalogGroup;
+  TARN_FIELDS()
 };
 
 // The rest are between nodes only.

@@ -9,6 +9,7 @@ namespace {
 
 // From when a group drops an array until its replicas can use the room again.
 constexpr Duration kTimeToFree = std::chrono::seconds(2);
+constexpr Duration kRestAfterVainUpkeep = std::chrono::seconds(10);
 constexpr net::CallOptions kQuestionOptions{.timeout = std::chrono::seconds(5)};
 
 // They are taken from the groups in proportion to their sizes.
@@ -24,26 +25,30 @@ storage::Usage without_bytes(storage::Usage usage, std::uint64_t freed) {
 }
 
 // What no program that keeps to the library would have there: an array of far more bytes than it is
-// charged for, or unsaved uploads of more than a few versions of all that their user may write.
-std::uint64_t bytes_beyond_quotas(const State& state, const blocks::Leftovers& disk) {
+// charged for.
+std::uint64_t bytes_beyond_quotas(const Directory& directory, const blocks::Leftovers& disk) {
   constexpr std::uint64_t kVersions = 4;
-  const auto beyond = [](std::uint64_t bytes, std::uint64_t one_version) {
-    return bytes - kVersions * std::min(one_version, bytes / kVersions);
-  };
-  const Directory& directory = state.directory();
   std::uint64_t excess = 0;
   for (const auto& [id, bytes] : disk.current) {
     const ArrayInfo* array = directory.find(id);
-    if (array != nullptr) excess += beyond(bytes, std::max(bytes_of(*array), storage::kPageSize));
-  }
-  for (const auto& [name, user] : state.map().users) {
-    const auto unsaved = disk.unsaved.find(state.map().number_of(name));
-    if (!user.quota_bytes || unsaved == disk.unsaved.end()) continue;
-    if (unsaved->second / kVersions > *user.quota_bytes)
-      excess +=
-          beyond(unsaved->second, std::max(*user.quota_bytes, directory.bytes_writable_by(name)));
+    if (array == nullptr) continue;
+    const std::uint64_t charged = std::max(bytes_of(*array), storage::kPageSize);
+    excess += bytes - kVersions * std::min(charged, bytes / kVersions);
   }
   return excess;
+}
+
+// With their deleted arrays.
+std::set<std::string> users_beyond_quotas(const State& state) {
+  std::set<std::string> users;
+  const auto has_quota = [](const auto& user) { return user.second.quota_bytes.has_value(); };
+  if (std::ranges::none_of(state.map().users, has_quota)) return users;
+  ListUse::Reply use = state.directory().use();
+  for (const auto& [name, user] : state.map().users) {
+    const std::uint64_t quota = user.quota_bytes.value_or(UINT64_MAX);
+    if (use[name].deleted > quota - std::min(quota, use[name].arrays)) users.insert(name);
+  }
+  return users;
 }
 
 }  // namespace
@@ -53,43 +58,67 @@ entry::Apply::Keeping Purger::keeping() const {
   return {std::max(scheduler_.unix_seconds(), 1U)};
 }
 
-// The two clocks must agree, so a leap of either can only make an array last longer.
+// The two clocks must agree, so a leap of either can only make an array last longer. But a date of
+// removal that has yet to come is no evidence.
 void Purger::tidy(bool is_room_needed) {
+  unfinished_.review();
   const Directory& directory = replica_.state().directory();
   const std::chrono::seconds now(scheduler_.unix_seconds());
   std::set<ArrayId> expired;
   for (const ArrayInfo* array : directory.deleted(keep_for_ / std::chrono::seconds(1))) {
-    if (std::chrono::seconds(array->standing.deleted_s) + keep_for_ < now)
-      expired.insert(array->id);
+    const std::chrono::seconds removed(array->standing.deleted_s);
+    if (removed + keep_for_ < now || removed > now) expired.insert(array->id);
   }
   const bool was_freeing = is_freeing();
   if (!expired.empty()) {
     purge({std::move(expired), {.have_expired = true}}, [](const Result<bool>&) {});
-  } else if (is_room_needed && !was_freeing && !is_asking_) {
-    make_room_for(RoomFor::kUpkeep, [](const Result<bool>&) {});
+  } else if (is_room_needed && !was_freeing && !is_asking_ && directory.has_deleted() &&
+             scheduler_.now() >= next_upkeep_) {
+    const auto rest = [this](const Result<bool>& is_coming) {
+      if (is_coming.ok() && !*is_coming) next_upkeep_ = scheduler_.now() + kRestAfterVainUpkeep;
+    };
+    unasked_.push_back({{RoomFor::kUpkeep, ProgramClass::kBackground}, {}, rest});
+    ask_nodes();
   }
 }
 
-void Purger::make_room_for(RoomFor need, Done<bool> done) {
+void Purger::make_room_for(MakeRoom request, const std::string& user, Done<bool> done) {
   if (!replica_.leading()) return done(replica_.not_leader());
+  if (request.need == RoomFor::kQuota) return unfinished_.give_way(user, std::move(done));
   if (is_freeing()) return done(true);
-  if (!replica_.state().directory().has_deleted()) return done(false);
-  unasked_.emplace_back(need, std::move(done));
+  request.program_class =
+      std::min(request.program_class, highest_class(replica_.state().map(), user));
+  const auto or_else_unfinished = [this, user, done](const Result<bool>& is_coming) {
+    if (!is_coming.ok() || *is_coming) return done(is_coming);
+    unfinished_.give_way(user, [this, done](const Result<bool>& has_given) {
+      if (has_given.ok() && *has_given) freed_by_ = scheduler_.now() + kTimeToFree;
+      done(has_given);
+    });
+  };
+  unasked_.push_back({request, user, or_else_unfinished});
   ask_nodes();
 }
 
 void Purger::ask_nodes() {
   if (unasked_.empty() || std::exchange(is_asking_, true)) return;
   IsShortOfRoom question;
-  for (const auto& [need, waiter] : unasked_) question.need = std::max(question.need, need);
-  const auto answer = [this, waiters = std::exchange(unasked_, {})](const Result<bool>& is_coming) {
-    for (const auto& [need, waiter] : waiters) waiter(is_coming);
+  Pressure pressure;
+  for (const auto& [request, user, waiter] : unasked_) {
+    if (request.need == RoomFor::kUpkeep) continue;
+    question.need = std::max(question.need, request.need);
+    question.program_class = std::max(question.program_class, request.program_class);
+    pressure.users.insert(user);
+    if (request.need == RoomFor::kWrite) pressure.savers.insert(user);
+    pressure.is_urgent |= user.empty() || request.program_class == ProgramClass::kReserved;
+  }
+  const auto answer = [this, askers = std::exchange(unasked_, {})](const Result<bool>& is_coming) {
+    for (const Asker& asker : askers) asker.done(is_coming);
     is_asking_ = false;
     ask_nodes();
   };
   if (!replica_.leading()) return answer(replica_.not_leader());
-  find_leftovers(question, [this, answer](const Disks& disks) {
-    disks.empty() ? answer(false) : make_room(disks, answer);
+  find_leftovers(question, [this, pressure, answer](const Disks& disks) {
+    disks.empty() ? answer(false) : make_room(disks, pressure, answer);
   });
 }
 
@@ -110,7 +139,7 @@ void Purger::make_room_for_moves(Usages usages, std::set<NodeId> unwanted) {
       if (purged.contains(node)) purged[node] = without_bytes(purged[node], bytes);
     }
     if (room_lacking(replica_.state().map(), purged, unwanted) == 0)
-      make_room(disks, [](const Result<bool>&) {});
+      make_room(disks, {.is_urgent = true}, [](const Result<bool>&) {});
   });
 }
 
@@ -124,39 +153,67 @@ void Purger::find_leftovers(IsShortOfRoom question, const std::function<void(con
     requests.emplace_back(request).to = {.node = member.id};
   const auto disks = std::make_shared<Disks>();
   const auto one_done = gather(requests.size(), [then, disks](const Status&) { then(*disks); });
-  transport_.call_each(std::move(requests), kQuestionOptions,
-                       [this, disks, one_done, members = replica_.state().map().members](
-                           std::size_t position, Result<Buffer> bytes) {
-                         auto reply = net::parse<IsShortOfRoom::Reply>(std::move(bytes));
-                         if (reply.ok() && *reply && !is_flooded(**reply))
-                           (*disks)[members[position].id] = std::move(**reply);
-                         one_done({});
-                       });
+  transport_.call_each(
+      std::move(requests), kQuestionOptions,
+      [this, disks, one_done, members = replica_.state().map().members](std::size_t position,
+                                                                        Result<Buffer> bytes) {
+        auto reply = net::parse<IsShortOfRoom::Reply>(std::move(bytes));
+        if (reply.ok() && *reply && ((*reply)->has_ended_workers || !is_flooded(**reply)))
+          (*disks)[members[position].id] = std::move(**reply);
+        one_done({});
+      });
 }
 
 // Such a disk would not be nearly full if everybody kept to their quota, so it costs nobody an
 // array.
 bool Purger::is_flooded(const blocks::Leftovers& disk) const {
-  return bytes_beyond_quotas(replica_.state(), disk) > disk.margin;
+  return bytes_beyond_quotas(replica_.state().directory(), disk) > disk.margin;
 }
 
-// Half of what the deleted arrays take on these disks. A user who keeps more in old versions than
-// any other has deleted is to lose those instead: see blocks::FreeSpace. The operator's don't
-// count, as a backup's give way to nobody.
-std::set<ArrayId> Purger::choose(const Disks& disks) const {
+// Half of what the deleted arrays that may go take on these disks. A user who keeps more in old
+// versions than any other has deleted is to lose those instead: see blocks::FreeSpace. The
+// operator's don't count, as a backup's give way to nobody. Nor does anybody lose an array to
+// another's unsaved writes.
+std::set<ArrayId> Purger::choose(const Disks& disks, Pressure pressure) const {
   const Directory& directory = replica_.state().directory();
+  std::map<UserNumber, std::string> names;
+  for (const auto& [name, user] : replica_.state().map().users) names[user.number] = name;
   std::map<ArrayId, std::uint64_t> of_arrays;
   std::map<std::string, std::uint64_t> of_users;
+  std::map<std::string, std::uint64_t> unsaved;
+  std::map<std::string, std::uint64_t> in_all;
   for (const auto& [node, disk] : disks) {
     for (const auto& [array, bytes] : disk.of_arrays)
       of_arrays[directory.heir_of(array).value_or(array)] += bytes;
     for (const auto& [array, bytes] : disk.unkept) of_arrays[array] += bytes;
     for (const auto& [user, bytes] : disk.kept_by) of_users[user] += bytes;
+    for (const auto& [user, bytes] : disk.unsaved) unsaved[names[user]] += bytes;
+    for (const auto& [id, bytes] : disk.current)
+      if (const ArrayInfo* array = directory.find(id)) in_all[array->owner] += bytes;
   }
-  Discarding room;
+  for (const auto* part : {&of_users, &unsaved})
+    for (const auto& [user, bytes] : *part) in_all[user] += bytes;
+  std::map<std::string, std::uint64_t> deleted;
   for (const ArrayInfo* array : directory.deleted()) {
     // One that has no blobs of its own may still have patches.
-    room.add_deleted(array->owner, array->id, std::exchange(of_arrays[array->id], 0) + 1);
+    deleted[array->owner] += ++of_arrays[array->id];
+    in_all.try_emplace(array->owner);
+  }
+  if (deleted.empty()) return {};
+  if (pressure.users.empty()) {
+    pressure.users.insert(
+        std::ranges::max_element(in_all, {}, [](const auto& item) { return item.second; })->first);
+  }
+  const std::set<std::string> beyond = users_beyond_quotas(replica_.state());
+  const auto may_lose = [&](const std::string& owner) {
+    return pressure.is_urgent || pressure.users.contains(owner) || beyond.contains(owner) ||
+           std::ranges::any_of(pressure.savers,
+                               [&](const auto& user) { return deleted[owner] > in_all[user]; });
+  };
+  Discarding room;
+  for (const ArrayInfo* array : directory.deleted()) {
+    const std::uint64_t bytes = std::exchange(of_arrays[array->id], 0);
+    if (may_lose(array->owner)) room.add_deleted(array->owner, array->id, bytes);
   }
   for (const auto& [array, bytes] : of_arrays) {
     if (bytes == 0) continue;
@@ -166,14 +223,18 @@ std::set<ArrayId> Purger::choose(const Disks& disks) const {
   }
   for (const auto& [user, bytes] : of_users)
     if (!user.empty()) room.add_other(user, bytes);
+  for (const auto& [user, bytes] : unsaved)
+    if (!pressure.users.contains(user)) room.add_other(user, bytes);
   const std::vector<ArrayId> chosen = room.discard_down_to(room.deleted() / 2);
   return {chosen.begin(), chosen.end()};
 }
 
-void Purger::make_room(const Disks& disks, Done<bool> done) {
+void Purger::make_room(const Disks& disks, const Pressure& pressure, Done<bool> done) {
   if (!replica_.leading()) return done(replica_.not_leader());
+  if (std::ranges::any_of(disks, [](const auto& disk) { return disk.second.has_ended_workers; }))
+    freed_by_ = scheduler_.now() + kTimeToFree;
   if (is_freeing()) return done(true);
-  std::set<ArrayId> arrays = choose(disks);
+  std::set<ArrayId> arrays = choose(disks, pressure);
   if (arrays.empty()) return done(false);
   purge({std::move(arrays)}, std::move(done));
 }

@@ -1,6 +1,7 @@
 // The part of Directory that keeps each user to their share.
 #include "base/fair_share.hpp"
 #include "store/catalog/directory.hpp"
+#include "store/catalog/hidden_names.hpp"
 #include "store/catalog/limits.hpp"
 
 namespace tarn::catalog {
@@ -92,6 +93,31 @@ std::uint64_t Directory::bytes_writable_by(const std::string& user) const {
   for (const auto& [name, entry] : entries_)
     if (grants_.at(entry.array.id).right_of(user) == Right::write) usage.add(entry.array);
   return usage.bytes();
+}
+
+ListUse::Reply Directory::use() const {
+  std::vector<const ArrayInfo*> all;
+  for (const auto& [name, entry] : entries_)
+    if (!is_only_of_deleted(name)) all.push_back(&entry.array);
+  const auto deleted =
+      std::ranges::partition(all, [](const auto* array) { return !array->standing.is_deleted(); });
+  ListUse::Reply use;
+  for (const ArrayInfo* array : deleted) {
+    std::uint64_t& bytes = use[array->owner].deleted;
+    bytes += std::min(bytes_of(*array), UINT64_MAX - bytes);
+  }
+  all.erase(deleted.begin(), deleted.end());
+  for (const auto& [payer, paid] : by_payer(all)) {
+    Usage usage;
+    Usage unfinished;
+    for (const ArrayInfo* array : paid) {
+      usage.add(*array);
+      if (is_pending(array->name) || is_unnamed(array->name)) unfinished.add(*array);
+    }
+    use[std::string(payer)].arrays = usage.bytes();
+    use[std::string(payer)].unfinished = unfinished.bytes();
+  }
+  return use;
 }
 
 Status Directory::make_room_for(std::span<const ArrayInfo> added, const QuotaOf& quota_of) {

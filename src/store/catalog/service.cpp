@@ -4,6 +4,7 @@
 
 #include "store/blocks/protocol.hpp"
 #include "store/blocks/split.hpp"
+#include "store/catalog/allowances.hpp"
 #include "store/catalog/belonging.hpp"
 #include "store/catalog/broadcast.hpp"
 #include "store/catalog/freezer.hpp"
@@ -18,6 +19,7 @@
 #include "store/catalog/steward.hpp"
 #include "store/catalog/tiers.hpp"
 #include "store/catalog/topology.hpp"
+#include "store/catalog/unfinished.hpp"
 
 namespace tarn::catalog {
 namespace {
@@ -141,11 +143,13 @@ struct Service::Parts {
                   [this](std::uint64_t sign) { report_rollback(sign); }),
         rights(transport, cache, host),
         lengths(transport, cache),
+        allowances(transport, self, cache, options),
         replica(host, transport, cache, options, [this] { on_leadership(); }),
         arbiter(transport.scheduler(), replica, router, [this] { janitor.take_up(); }),
         pauses(transport.scheduler()),
         janitor(transport, replica, cache, arbiter),
-        purger(transport, replica, janitor, options.keep_deleted),
+        unfinished(transport.scheduler(), replica, janitor),
+        purger(transport, replica, janitor, unfinished, options.keep_deleted),
         freezer(replica, router),
         reshaper(transport, host, self, cache, router, options) {
     serve_reads();
@@ -157,6 +161,7 @@ struct Service::Parts {
   void on_leadership() {
     leads_since = transport.scheduler().now();
     janitor.forget_what_was_spread();
+    unfinished.forget();
     if (steward) std::exchange(steward, nullptr)->retire();
     if (!replica.leading()) return;
     steward = std::make_shared<Steward>(transport, replica, cache, janitor, purger, freezer, router,
@@ -203,6 +208,7 @@ struct Service::Parts {
     });
     serve_confirmed<Open>(
         [this](const std::string& user, const Open& open, const Done<ArrayInfo>& reply) {
+          unfinished.hear(open.name, user);
           const auto done = once_vacated([&](auto name) { return name == open.name; }, reply);
           Result<ArrayInfo> array = replica.state().directory().open(open.name, user);
           if (!array.ok()) return done(array);
@@ -271,7 +277,7 @@ struct Service::Parts {
       if (Status room = check_room(change); !room.ok()) return done(std::move(room));
       if (auto* start = std::get_if<StartCopy>(&change.edit)) start->old_names.are_known = true;
       if (auto* undelete = std::get_if<Undelete>(&change.edit))
-        undelete->old_names.are_known = true;
+        undelete->old_names.are_known = undelete->choice.is_owners_last = true;
       if (auto* members = std::get_if<ChangeMembers>(&change.edit))
         members->arrival.token = transport.scheduler().random() | 1U;
       const auto entry = std::make_shared<const entry::Apply>(
@@ -307,8 +313,12 @@ struct Service::Parts {
       if (steward) steward->wake();  // A group may have gone back to before its split.
       janitor.spread_doubts(done);
     });
-    net::serve<MakeRoom>(transport, [this](const net::Caller&, MakeRoom request, auto done) {
-      purger.make_room_for(request.need, done);
+    net::serve<MakeRoom>(transport, [this](const net::Caller& caller, MakeRoom request, auto done) {
+      purger.make_room_for(request, caller.user, done);
+    });
+    serve_confirmed<ListUse>([this](const std::string& user, ListUse, const auto& done) {
+      ListUse::Reply all = replica.state().directory().use();
+      done(user.empty() ? all : ListUse::Reply{{user, all[user]}});
     });
     serve_confirmed<WithdrawClaim>(
         [this](const std::string& user, const WithdrawClaim& request, const auto& done) {
@@ -415,6 +425,20 @@ struct Service::Parts {
            (need == RoomFor::kWorker && options.disk_was_short_lately());
   }
 
+  blocks::Leftovers shortage_for(const IsShortOfRoom& question) const {
+    blocks::Leftovers left;
+    if (!question.arrays.empty()) left = options.leftovers(question.arrays);
+    left.unsaved = allowances.measure();
+    BytesByUser uploads = options.uploads();
+    const auto has_many = [&](UserNumber user) { return uploads[user] > left.kHarmlessBytes; };
+    std::set<std::string> uploaders;
+    if (has_many(UserNumber{})) uploaders.emplace();
+    for (const auto& [name, user] : cache.map().users)
+      if (has_many(user.number)) uploaders.insert(name);
+    left.has_ended_workers = options.take_disk_below(question.program_class, uploaders);
+    return left;
+  }
+
   void serve_nodes() {
     serve_to_nodes<ReadGrants>(
         [this](const ReadGrants& request, const Done<ReadGrants::Reply>& done) {
@@ -464,11 +488,18 @@ struct Service::Parts {
                           : std::nullopt,
                       options.disk_usage()});
     });
-    serve_to_nodes<IsShortOfRoom>([this](const IsShortOfRoom& question,
-                                         const Done<IsShortOfRoom::Reply>& done) {
-      done(question.is_for_moves || is_short_for(question.need) ? options.leftovers(question.arrays)
-                                                                : IsShortOfRoom::Reply());
-    });
+    serve_to_nodes<IsShortOfRoom>(
+        [this](const IsShortOfRoom& question, const Done<IsShortOfRoom::Reply>& done) {
+          done(question.is_for_moves || is_short_for(question.need) ? shortage_for(question)
+                                                                    : IsShortOfRoom::Reply());
+        });
+    serve_to_nodes<ReadWritable>(
+        [this](const ReadWritable& asked, const Done<std::uint64_t>& done) {
+          replica.confirm([=, this](const Result<Nothing>& confirmed) {
+            if (!confirmed.ok()) return done(confirmed.status());
+            done(replica.state().directory().bytes_writable_by(asked.user));
+          });
+        });
     serve_to_nodes<blocks::AskDoubts>(std::bind_front(&Janitor::answer, &janitor));
     serve_to_nodes<Reshape>([this](const Reshape& request, const Done<bool>& done) {
       reshaper.reshape(request, done);
@@ -492,10 +523,12 @@ struct Service::Parts {
   Belonging belonging;
   Rights rights;
   Lengths lengths;
+  Allowances allowances;
   Replica replica;
   Arbiter arbiter;
   Pauses pauses;
   Janitor janitor;
+  Unfinished unfinished;
   Purger purger;
   Freezer freezer;
   Reshaper reshaper;
@@ -542,6 +575,8 @@ void Service::report_rollback(std::uint64_t sign) {
 Belonging& Service::belonging() { return parts_->belonging; }
 
 void Service::tidy() { parts_->janitor.note_idleness(); }
+
+Allowances& Service::allowances() { return parts_->allowances; }
 
 Rights& Service::rights() { return parts_->rights; }
 

@@ -18,9 +18,12 @@ class StateMachine;
 
 namespace tarn::catalog {
 
+class Allowances;
 class Belonging;
 class Lengths;
 class Rights;
+
+using BytesByUser = std::map<UserNumber, std::uint64_t>;
 
 struct ServiceOptions {
   // A node that stays away for this long has its replicas rebuilt on others.
@@ -34,6 +37,7 @@ struct ServiceOptions {
   std::uint32_t threads = 0;   // Of each of the node's workers. It leads groups in proportion.
   std::vector<NodeId> listed;  // The members as far as this node was told, which the map may lack.
   bool adoption_ends_shares = false;  // As in the node's key.
+  std::uint64_t key_mark = 0;  // Changes when the nodes' key does, and gives none of it away.
   // Called on the loop each time that this node learns a newer map, which may list new members.
   std::function<void(const ClusterMap&)> on_map;
   // Called after Host::drop() of a replica that has moved away, so that its blobs can be deleted.
@@ -56,6 +60,13 @@ struct ServiceOptions {
   std::function<blocks::Leftovers(const std::set<ArrayId>&)> leftovers = [](const auto&) {
     return blocks::Leftovers{};
   };
+  std::function<BytesByUser()> uploads = [] { return BytesByUser{}; };
+  // As in node::Supervisor.
+  std::function<std::map<std::string, std::uint64_t>()> workers_files = [] {
+    return std::map<std::string, std::uint64_t>{};
+  };
+  std::function<bool(ProgramClass, const std::set<std::string>&)> take_disk_below =
+      [](ProgramClass, const auto&) { return false; };
   // As blocks::RoomGuard's admit_entry() and count().
   std::function<Status(bool stays_tiny)> check_room = [](bool) { return Status{}; };
   std::function<void(std::size_t)> on_logged = [](std::size_t) {};
@@ -89,6 +100,7 @@ class Service {
   Belonging& belonging();
   Rights& rights();
   Lengths& lengths();
+  Allowances& allowances();
   // See server::Server::tidy.
   void tidy();
   // Asks the group's leader whether the group has committed to going on without `node`.

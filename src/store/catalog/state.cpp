@@ -53,6 +53,9 @@ Outcome State::on(const entry::Begin& begin) {
   if (begin.adoption.founding != replication::FoundingId{} &&
       std::exchange(adoption_.founding, begin.adoption.founding) != begin.adoption.founding)
     directory_.end_all_shares();
+  if (const std::uint64_t before = std::exchange(key_mark_.value, begin.key_mark.value);
+      before != 0 && before != key_mark_.value && !map().users.empty())
+    roster_.revoke_all_keys();
   if (!begin.newest || begin.epoch <= epoch()) return {};
   // Any right may have been taken away in the entries that are lost. Logs of format 4 went by the
   // map.

@@ -21,6 +21,13 @@ struct Adoption {
   TARN_FIELDS(founding)
 };
 
+// As in ServiceOptions, or 0 if it is not known. Users' keys end when it changes.
+struct KeyMark {
+  static constexpr std::uint32_t kSinceFormat = 8;
+  std::uint64_t value = 0;
+  TARN_FIELDS(value)
+};
+
 namespace entry {
 
 // The first map is logged, so that a replica's state never depends on its own configuration.
@@ -108,7 +115,8 @@ struct Begin {
   std::uint64_t epoch = 0;           // Of its term. It rises when the catalog resumes after a loss.
   std::optional<ClusterMap> newest;  // In a new epoch, the newest map that any node has.
   Adoption adoption;
-  TARN_FIELDS(salt, epoch, newest, adoption)
+  KeyMark key_mark;
+  TARN_FIELDS(salt, epoch, newest, adoption, key_mark)
 };
 
 // Says that a node has a map of this version. If that is ahead, the catalog has been put back.
@@ -208,7 +216,7 @@ class State {
   // kCorrupt if the format is unknown.
   static Result<State> load(Buffer snapshot);
 
-  TARN_FIELDS(roster_, directory_, outcomes_, adoption_)
+  TARN_FIELDS(roster_, directory_, outcomes_, adoption_, key_mark_)
 
  private:
   Outcome on(const entry::Found& found);
@@ -256,6 +264,7 @@ class State {
   Directory directory_;
   Outcomes outcomes_;
   Adoption adoption_;  // The last that has ended them.
+  KeyMark key_mark_;
 };
 
 }  // namespace tarn::catalog

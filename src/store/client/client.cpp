@@ -11,6 +11,7 @@
 #include "store/client/committer.hpp"
 #include "store/client/confirming.hpp"
 #include "store/client/copier.hpp"
+#include "store/client/quota.hpp"
 #include "store/client/removals.hpp"
 #include "store/client/replicas.hpp"
 #include "store/client/snapshots.hpp"
@@ -105,13 +106,14 @@ void Client::drain(Done<> done) {
 
 void Client::create(ArrayInfo array, Done<ArrayInfo> done) {
   catalog::Create create{array};
-  parts_->calls.edit(std::move(create), [array = std::move(array), done = std::move(done)](
-                                            const Result<Outcome>& outcome) mutable {
-    if (!outcome.ok()) return done(outcome.status());
-    array.id = outcome->array;
-    array.owner = outcome->owner;
-    done(std::move(array));
-  });
+  edit_within_quota(
+      parts_->cluster, parts_->calls, std::move(create),
+      [array = std::move(array), done = std::move(done)](const Result<Outcome>& outcome) mutable {
+        if (!outcome.ok()) return done(outcome.status());
+        array.id = outcome->array;
+        array.owner = outcome->owner;
+        done(std::move(array));
+      });
 }
 
 void Client::open(std::string name, Done<ArrayInfo> done) {
@@ -143,7 +145,8 @@ void Client::copy(catalog::StartCopy start, Done<> done) {
 }
 
 void Client::undelete(catalog::Undelete undelete, Done<> done) {
-  parts_->calls.edit(std::move(undelete), ignoring_value<Outcome>(std::move(done)));
+  edit_within_quota(parts_->cluster, parts_->calls, std::move(undelete),
+                    ignoring_value<Outcome>(std::move(done)));
 }
 
 void Client::list_deleted(std::string prefix, Done<std::vector<ArrayInfo>> done) {
@@ -165,7 +168,8 @@ void Client::set_attributes(catalog::SetAttributes change, Done<> done) {
 }
 
 void Client::amend(catalog::Amend amend, Done<> done) {
-  parts_->calls.edit(std::move(amend), ignoring_value<Outcome>(std::move(done)));
+  edit_within_quota(parts_->cluster, parts_->calls, std::move(amend),
+                    ignoring_value<Outcome>(std::move(done)));
 }
 
 void Client::publish(catalog::Publish publish, const Unchanged& reads, Done<> done) {
@@ -302,6 +306,7 @@ void Client::snapshot(const Scope& scope, const blocks::HandleLengths& lengths,
 
 void Client::set_snapshots_class(ProgramClass program_class) {
   parts_->leases.set_class(program_class);
+  parts_->cluster.set_class(program_class);
 }
 
 void Client::mark_as_backup() {

@@ -199,7 +199,7 @@ void Cluster::attempt_all(std::vector<Call> calls, Done<std::vector<Buffer>> don
 void Cluster::make_room(catalog::RoomFor need, std::function<void(bool)> then) {
   awaiting_room_[need].push_back(std::move(then));
   if (awaiting_room_[need].size() > 1) return;
-  call(catalog::MakeRoom{need}, [this, need](const Result<bool>& answer) {
+  call(catalog::MakeRoom{need, class_}, [this, need](const Result<bool>& answer) {
     const bool is_coming = answer.ok() && *answer;
     scheduler().after(is_coming ? 2 * kPauseForSpace : Duration{}, [this, need, is_coming] {
       for (const auto& waiter : std::exchange(awaiting_room_[need], {})) waiter(is_coming);

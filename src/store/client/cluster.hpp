@@ -39,6 +39,7 @@ class Cluster {
 
   // See Client::make_room. Those who ask at the same time share one message.
   void make_room(catalog::RoomFor need, std::function<void(bool)> then);
+  void set_class(ProgramClass program_class) { class_ = program_class; }
   // For a write that has been refused since then. Gives whether to try it again.
   void await_room(Time since, const Status& refusal, std::function<void(bool)> then);
 
@@ -113,6 +114,7 @@ class Cluster {
   Time next_map_check_{};
   std::pair<std::uint32_t, Time> node_time_;  // A node's wall clock, and when it was heard.
   std::map<catalog::RoomFor, std::vector<std::function<void(bool)>>> awaiting_room_;
+  ProgramClass class_ = ProgramClass::kNormal;
   bool finding_seeds_ = false;
   bool fetching_map_ = false;
   Lifetime lifetime_;

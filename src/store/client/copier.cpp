@@ -2,6 +2,7 @@
 
 #include "base/layout/layout.hpp"
 #include "store/catalog/tiers.hpp"
+#include "store/client/quota.hpp"
 
 namespace tarn::store {
 namespace {
@@ -46,15 +47,17 @@ class Copier : public std::enable_shared_from_this<Copier> {
   }
 
   void make_drafts() {
-    calls_.edit(start_, [self = shared_from_this()](const Result<catalog::Outcome>& started) {
-      if (started.ok())
-        return self->cluster_.call(catalog::ReadCopy{self->start_.token},
-                                   self->then(&Copier::await_map));
-      self->let_go();
-      if (started.code() != Code::kOutcomeUnknown) return self->done_(started.status());
-      self->done_(
-          fault(Code::kNoMajority, "most of the catalog's nodes don't answer. Nothing was copied"));
-    });
+    edit_within_quota(
+        cluster_, calls_, start_,
+        [self = shared_from_this()](const Result<catalog::Outcome>& started) {
+          if (started.ok())
+            return self->cluster_.call(catalog::ReadCopy{self->start_.token},
+                                       self->then(&Copier::await_map));
+          self->let_go();
+          if (started.code() != Code::kOutcomeUnknown) return self->done_(started.status());
+          self->done_(fault(Code::kNoMajority,
+                            "most of the catalog's nodes don't answer. Nothing was copied"));
+        });
   }
 
   void await_map(catalog::Copying copying) {

@@ -6,7 +6,9 @@
 #include "store/blocks/protocol.hpp"
 #include "store/blocks/readers.hpp"
 #include "store/blocks/steps.hpp"
+#include "store/blocks/transactions.hpp"
 #include "store/blocks/waiters.hpp"
+#include "store/catalog/allowances.hpp"
 #include "store/catalog/belonging.hpp"
 #include "store/catalog/rights.hpp"
 
@@ -17,6 +19,7 @@ namespace {
 struct Demand {
   catalog::Needs needs;
   std::vector<CallId> calls;  // Those that it speaks for, which must be its user's own.
+  std::uint64_t bytes = 0;    // That it would leave unsaved on the node.
 
   void need(ArrayId array, Right right) {
     Right& needed = needs.arrays[array];
@@ -51,6 +54,7 @@ struct Demand {
   void add(const blocks::Stage& request) {
     add(request.writes);
     calls.push_back(request.transaction);
+    bytes = blocks::bytes_of(request.writes);
   }
   // A reader needs brief locks, or an array that keeps changing could starve its snapshots.
   void add(const blocks::Lock& request) {
@@ -75,7 +79,10 @@ struct Demand {
   void add(const blocks::Observe& request) { add(request.arrays); }
   void add(const blocks::Poll& request) { add(request.arrays); }
   void add(const blocks::Validate& request) { add(request.claim); }
-  void add(const blocks::Prepare& request) { add(request.part); }
+  void add(const blocks::Prepare& request) {
+    add(request.part);
+    bytes = blocks::bytes_of(request.part.writes);
+  }
   void add(const blocks::CommitAlone& request) { add(request.part); }
   void add(const blocks::Decide& request) { calls.push_back(request.transaction); }
   void add(const blocks::Resolve& request) { calls.push_back(request.transaction); }
@@ -83,7 +90,10 @@ struct Demand {
   void add(const blocks::Unlock& request) { calls.push_back(request.id); }
   void add(const blocks::Renew& request) { calls = request.calls; }
   // Others can read a blob only through an array, and only its own transaction can put it in one.
-  void add(const blobs::Upload& request) { calls.push_back(request.key.id.call); }
+  void add(const blobs::Upload& request) {
+    calls.push_back(request.key.id.call);
+    bytes = storage::round_up_to_page(request.blob.bytes.size() + 1);
+  }
   void add(const blobs::ReadBack& request) { calls.push_back(request.key.id.call); }
   void add(const catalog::Change& request) { calls.push_back(request.call); }
   void add(const catalog::Settle& request) { calls.push_back(request.call); }
@@ -143,6 +153,8 @@ Rule rule_for(net::Method method) {
                                           open_to_all<catalog::ReadCopy>(),
                                           open_to_all<catalog::ListDeleted>(),
                                           open_to_all<catalog::MakeRoom>(),
+                                          open_to_all<catalog::ListUse>(),
+                                          open_to_all<catalog::GetUnsaved>(),
                                           open_to_all<catalog::WithdrawClaim>(),
                                           open_to_all<catalog::SpreadDoubts>(),
                                           open_to_all<catalog::GetRightsVersion>(),
@@ -177,34 +189,37 @@ void Gate::serve(net::Method method, net::Handler handler) {
                             std::move(respond));
     };
   }
-  const auto guarded = std::make_shared<net::Handler>(
-      [this, rule = rule_for(method), handler = std::move(handler)](
-          const net::Caller& caller, Buffer bytes, net::Responder respond) {
-        if (caller.role == net::Caller::Role::kNode && caller.user.empty())
-          return handler(caller, std::move(bytes), std::move(respond));
-        if (const Status standing = catalog_().belonging().standing(); !standing.ok())
-          return respond(standing);
-        Result<Demand> demand = rule(bytes);
-        if (caller.user.empty()) {
-          return catalog_().rights().check(
-              {}, demand.ok() ? std::move(demand->needs) : catalog::Needs{},
-              [=](const Status& own) {
-                own.ok() ? handler(caller, bytes, respond) : respond(own);
-              });
-        }
-        if (!demand.ok()) return respond(demand.status());
-        // A node that has just started knows no users, and is still sent their requests by other
-        // nodes.
-        demand->needs.newest_map = !check_calls(catalog_().map(), caller.user, demand->calls).ok();
-        const auto pass = [=, this, rights = rights_version(),
-                           calls = std::move(demand->calls)](const Status& allowed) {
-          Status status = allowed;
-          if (status.ok() && rights != rights_version()) status = blocks::rights_have_changed();
-          if (status.ok()) status = check_calls(catalog_().map(), caller.user, calls);
-          status.ok() ? handler(caller, bytes, respond) : respond(status);
-        };
-        catalog_().rights().check(caller.user, std::move(demand->needs), pass);
-      });
+  const auto guarded = std::make_shared<net::Handler>([this, rule = rule_for(method),
+                                                       handler = std::move(handler)](
+                                                          const net::Caller& caller, Buffer bytes,
+                                                          net::Responder respond) {
+    if (caller.role == net::Caller::Role::kNode && caller.user.empty())
+      return handler(caller, std::move(bytes), std::move(respond));
+    if (const Status standing = catalog_().belonging().standing(); !standing.ok())
+      return respond(standing);
+    Result<Demand> demand = rule(bytes);
+    if (caller.user.empty()) {
+      return catalog_().rights().check(
+          {}, demand.ok() ? std::move(demand->needs) : catalog::Needs{},
+          [=](const Status& own) { own.ok() ? handler(caller, bytes, respond) : respond(own); });
+    }
+    if (!demand.ok()) return respond(demand.status());
+    // A node that has just started knows no users, and is still sent their requests by other
+    // nodes.
+    demand->needs.newest_map = !check_calls(catalog_().map(), caller.user, demand->calls).ok();
+    const auto pass = [=, this, rights = rights_version(),
+                       calls = std::move(demand->calls)](const Status& allowed) {
+      Status status = allowed;
+      if (status.ok() && rights != rights_version()) status = blocks::rights_have_changed();
+      if (status.ok()) status = check_calls(catalog_().map(), caller.user, calls);
+      status.ok() ? handler(caller, bytes, respond) : respond(status);
+    };
+    const auto check_rights = [=, this, needs = std::move(demand->needs)](const Status& fits) {
+      fits.ok() ? catalog_().rights().check(caller.user, needs, pass) : respond(fits);
+    };
+    demand->bytes == 0 ? check_rights({})
+                       : catalog_().allowances().admit(caller.user, demand->bytes, check_rights);
+  });
   transport_.serve(method, std::bind_front(&Gate::run_until_rights_hold, this, guarded));
 }
 

@@ -82,6 +82,7 @@ struct Server::Parts {
     options.leftovers = [this](const std::set<ArrayId>& arrays) {
       return started ? blocks.leftovers(arrays) : blocks::Leftovers{};
     };
+    options.uploads = [this] { return started ? blocks.uploads() : catalog::BytesByUser{}; };
     options.check_room = [this](bool stays_tiny) {
       return blocks.room().admit_entry(kCatalogGroup, stays_tiny);
     };
@@ -214,6 +215,8 @@ const catalog::ClusterMap& Server::map() const { return parts_->catalog.map(); }
 Status Server::check_key(const std::string& user, std::uint32_t generation) {
   return parts_->catalog.rights().check_key(user, generation);
 }
+
+catalog::Allowances& Server::allowances() { return parts_->catalog.allowances(); }
 
 void Server::tidy() {
   if (!parts_->started) return;

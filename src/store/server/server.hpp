@@ -48,6 +48,7 @@ class Server {
   const catalog::ClusterMap& map() const;
   // Whether a client's key is valid: see catalog::Rights.
   Status check_key(const std::string& user, std::uint32_t generation);
+  catalog::Allowances& allowances();
   // Frees the space that would be freed in time. It is for a node that is soon to stop, as
   // no program has been connected to any node for a second. Call it a few times before then.
   void tidy();

@@ -12,14 +12,20 @@ def keys(cluster: Cluster) -> list[dict[str, str]]:
     ]
 
 
+def users_of(cluster: Cluster) -> list[list[str]]:
+    """All that the list says, but for the size of their deleted arrays."""
+    rows = [line.split() for line in cluster.tarn("user", "list").stdout.splitlines()]
+    return [row[:-3] + row[-1:] for row in rows]
+
+
 def bob_gets_in(cluster: Cluster, ann: dict[str, str], bob: dict[str, str]) -> str:
     must(TARN, "share", "secret", "bob", "--stop", env=ann)
     must(TARN, "user", "class", "bob", "background", env=cluster.env)
     must(TARN, "user", "quota", "bob", "1M", env=cluster.env)
-    users = cluster.tarn("user", "list").stdout
+    users = users_of(cluster)
     must(TARN, "rm", "secret", env=cluster.env)
     must(TARN, "restore", SCRATCH / "backups", env=cluster.env)
-    if (now := cluster.tarn("user", "list").stdout) != users:
+    if (now := users_of(cluster)) != users:
         verdict(False, f"the users were {users} and are {now}")
     use = "import tarn\na = tarn.open('secret')\nprint('read', a[...])\na[...] = 0\nprint('and overwrote it')"
     return cluster.python(use, env=bob | {"TARN_WAIT": "5"}).stdout

@@ -1,0 +1,1 @@
+# Bounding what users keep outside arrays
