@@ -39,7 +39,7 @@ So the design that stands refuses nothing that an honest program could send, and
   make a write on a full disk fail where a discard would have saved it.
 
 Such a client can still fill a disk: by unsaved uploads, by a blob that it uploads only after the commit, by filling the padding of blocks at an array's edge, or under a
-claim to extend that it then withdraws. The second rule counts all of those, but only the first has a test (`cli.QuotaTest`). Staged patches, which lie in the log, are not counted.
+claim to extend that it then withdraws. The second rule counts all of those, but only the first has a test (`cli.Quota/FloodTest`). Staged patches, which lie in the log, are not counted.
 A loop that spills can still cost others their deleted arrays. Nobody can touch their live ones.
 
 ## Only reasoned about
@@ -73,3 +73,12 @@ remains free is refused, so nobody can take it all.
 |---|---|---|---|
 | busy programs on one node | 256, and 16 more in the reserved class | 192 | 192, or all on a one-user cluster |
 | arrays' names and attributes | 256 MiB | 192 MiB | all |
+
+## Since 0.6.0
+
+Quotas now bound [unsaved bytes](unsaved-bytes.md), and a node that can't open files for users' workers refuses to start them.
+The other limits were looked at again, with no new trial.
+
+- `program_threads` and `program_memory` bound a process on its user's own account. Only the operating system can enforce that.
+- A worker that reads a backup where the node can't open files is the operator's, on a one-user cluster. Its program is unconfined and holds the operator's key.
+- A limit on a file's size would stop one large file between two checks, but not many, and would fail sparse files that are right today.
