@@ -24,7 +24,7 @@ def or_refused(work):
     try:
         return work()
     except RuntimeError as error:
-        if "Move the import" in str(error) or "pass them to the task" in str(error):
+        if "pass them to the task" in str(error):
             return "refused"
         raise
 

@@ -122,6 +122,7 @@ def test_a_task_may_copy_move_and_unpack_its_temporary_files(tmp_path: Path) -> 
             shutil.unpack_archive(archive, f"{one}/unpacked")
             shutil.copy2(file, one)
             shutil.copytree(one, f"{other}/copied")
+            os.rename(f"{one}/unpacked", f"{other}/moved")
             found = [(path.relative_to(other), path.stat()) for path in Path(other).rglob("table")]
             return sorted((path, facts.st_mode, facts.st_mtime) for path, facts in found)
 

@@ -201,6 +201,15 @@ GAINS = [4]
 ALL.append(Model())
 def answer(): return ALL[0].gain
 """,
+    "many objects, and one that is made from an array": """
+import numpy as np
+class Station:
+    def __init__(self, heights): self.heights = heights
+class Profile(Station):
+    def __reduce__(self): return Profile, (self.heights,)
+ALL = [Profile(np.ones(2)), *map(Station, range(20_000))]
+def answer(): return ALL[0].heights.sum(), ALL[-1].heights
+""",
     "a part of a package": """
 import xml.dom.minidom
 def answer(): return xml.dom.minidom.parseString("<a/>").firstChild.tagName

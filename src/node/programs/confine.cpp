@@ -91,6 +91,7 @@ int run(int argc, char** argv) {
   const auto wall_in = [&] { return unconfined ? Status{} : restrict_files(rules); };
   const auto wall_in_keeper = [&](const char* program) {
     rules.program = LentFiles({lent, rules.hidden, is_trusted}).open(AT_FDCWD, program, 0);
+    rules.allows_moves = true;
     return wall_in();
   };
   const auto wall_in_file_keeper = [&] {

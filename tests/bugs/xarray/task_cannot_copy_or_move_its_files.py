@@ -1,7 +1,5 @@
 """A task can copy and move files within its own temporary folder."""
 
-# Open bug: expected to fail.
-
 from _user_script import script
 from rig import Cluster, verdict
 

@@ -174,6 +174,7 @@ class Copier(pickle.Pickler):
         )
         self._spaces: dict[int, tuple[object, dict[str, Any]]] = {}
         self._stand_ins: dict[int, tuple[object, Recipe]] = {}
+        self._constants: dict[str, dict[int, tuple[str, list[str]]]] = {}  # By package and id.
         self.owners: Container[int] = ()  # Arrays whose views stay so.
 
     def reducer_override(self, value: Any) -> Any:
@@ -334,21 +335,24 @@ class Copier(pickle.Pickler):
 
     def _of_constant(self, value: Any, usual: Reduction) -> Reduction | None:
         """An installed module's object, which its code may know by its identity."""
-        kind = type(value)
-        if not is_unique(value) or usual[1] != (kind,) or not may_keep_state(value):
+        kind, state = type(value), space_of(value)
+        if not is_unique(value) or not may_keep_state(value) or not self.is_importable(kind):
             return None
-        state = space_of(value)
-        if (usual[2:3] or [None])[0] not in (None, state) if _is_data(state) else True:
+        _, arguments, given, *items = *usual, None
+        is_usual = len(arguments) == 1 and arguments[0] is kind and not any(items)
+        if not is_usual or not _is_data(state) or not _is_data(given) or (given or {}) != state:
             return None
-        package = kind.__module__.partition(".")[0]
-        is_marker = kind is object
-        homes = [k for k in list(sys.modules) if is_marker or k.partition(".")[0] == package]
-        for home in homes:
-            if home not in self._travelling and home != "__main__" and not home.startswith("tarn"):
-                space = list(space_of(sys.modules.get(home)).items())
-                if names := [name for name, one in space if one is value]:
-                    return remaking.constant, (home, names, kind, state)
-        return None
+        package = "" if kind is object else kind.__module__.partition(".")[0]
+        if package not in self._constants:
+            found = self._constants.setdefault(package, {})
+            for home, module in list(sys.modules.items()):
+                is_own = home in self._travelling or home.partition(".")[0] in ("__main__", "tarn")
+                if not is_own and package in ("", home.partition(".")[0]):
+                    for name, one in list(space_of(module).items()):
+                        if package or type(one) is object:
+                            found.setdefault(id(one), (home, []))[1].append(name)
+        known = self._constants[package].get(id(value))
+        return known and (remaking.constant, (*known, kind, state))
 
 
 class _Trial(Copier):
