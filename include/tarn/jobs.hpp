@@ -10,8 +10,9 @@ namespace tarn {
 // false if there is no such job. It can't be used inside a step.
 bool forget_job(const std::string& job);
 
-// Says that the arrays now under the job's names hold just its saved steps, as after you have put a
-// copy in the place of one. The job then goes on with them. Otherwise it is like forget_job().
+// Lets the job go on with the arrays that this program has put under its names, or removed. It
+// covers no other program's changes, and never a restore or a loss: `tarn job accept` does.
+// Otherwise it is like forget_job().
 bool accept_job(const std::string& job);
 
 // Like remove(), for an array that your jobs have finished with. The steps that wrote it are still

@@ -67,8 +67,9 @@ def forget_job(job: str) -> bool:
 
 
 def accept_job(job: str) -> bool:
-    """Says that the arrays now under the job's names hold just its saved steps, so it can go on.
+    """Lets the job go on with the arrays that this program has put under its names, or removed.
 
-    False if there is no such job.
+    It covers no other program's changes, and never a restore or a loss. False if there is no such
+    job.
     """
     return _native.accept_job(job)

@@ -96,7 +96,7 @@ struct BlockIndex {
 // The catalog at one instant.
 struct Contents {
   std::vector<catalog::ArrayInfo> arrays;
-  std::map<ArrayId, std::vector<std::string>> unused;
+  std::map<ArrayId, std::vector<std::string>> old_names;  // As in catalog::Past.
   std::map<std::string, catalog::User> users;
   // Formats 1 and 2 have these in place of `jobs`.
   blocks::SavedNames old_steps;
@@ -111,7 +111,7 @@ struct Contents {
     std::optional<catalog::JobRecords> records;
     TARN_FIELDS(records)
   } jobs;
-  TARN_FIELDS(arrays, unused, users, old_steps, old_receipts, spread, jobs)
+  TARN_FIELDS(arrays, old_names, users, old_steps, old_receipts, spread, jobs)
 };
 
 // A backup exists once its manifest does.

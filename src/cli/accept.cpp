@@ -90,7 +90,7 @@ Action define_accept(CLI::App& command) {
       ->excludes(arrays);
   command.add_flag(
       "--resume-steps", options->resumes_steps,
-      "Let new jobs write them too, though a job whose ledger was lost would repeat steps");
+      "Let any job write them, though one whose ledger was lost or left behind would repeat steps");
   return [options] { return accept_arrays(*options); };
 }
 

@@ -11,13 +11,16 @@ struct JobOptions {
   std::string action;
   std::vector<std::string> jobs;
   bool are_prefixes = false;
+  std::optional<std::string> user;
 };
 
-Status list_jobs(StoreConnection& store, const std::vector<std::string>& prefixes) {
+Status list_jobs(StoreConnection& store, const JobOptions& options) {
+  const std::vector<std::string>& prefixes = options.jobs;
   const auto all = store.ask<catalog::JobRecords>(&store::Client::list_jobs);
   if (!all.ok()) return all.status();
   fmt::print("{:>8}  {:>8}  {:<12}  {}\n", "steps", "arrays", "user", "job");
   for (const auto& [key, ledger] : all->jobs) {
+    if (options.user.value_or(key.first) != key.first) continue;
     const auto selects = [&name = key.second](const auto& one) { return name.starts_with(one); };
     if (!prefixes.empty() && std::ranges::none_of(prefixes, selects)) continue;
     fmt::print("{:>8}  {:>8}  {:<12}  {:?}\n", ledger.steps.size() + ledger.stranded.size(),
@@ -34,11 +37,12 @@ Status run_job_command(const JobOptions& options) {
     return fault(Code::kInvalid, "name the job to {}. Nothing changed", options.action);
   const auto store = StoreConnection::open(options.cluster_file);
   if (!store.ok()) return store.status();
-  if (options.action == "list") return list_jobs(**store, options.jobs);
+  if (options.action == "list") return list_jobs(**store, options);
   const Kind kind = options.action == "forget" ? Kind::kForget : Kind::kAccept;
   for (const std::string& job : options.jobs) {
-    const auto changed = (*store)->ask(&store::Client::change_job,
-                                       catalog::ChangeJob{kind, job, options.are_prefixes});
+    const auto changed =
+        (*store)->ask(&store::Client::change_job,
+                      catalog::ChangeJob{kind, job, options.are_prefixes, 0, {options.user}});
     if (!changed.ok()) return changed.status();
     fmt::print("{} \"{}\" {}.\n", options.are_prefixes ? "Each job that starts with" : "The job",
                job,
@@ -63,6 +67,8 @@ Action define_job(CLI::App& command) {
   command.add_option("jobs", options->jobs,
                      "What comes before the last slash in their steps' names");
   command.add_flag("--prefix", options->are_prefixes, "Take all your jobs whose names start so");
+  command.add_option("--user", options->user, "Take this user's jobs, if you are the operator")
+      ->type_name("NAME");
   return [options] { return run_job_command(*options); };
 }
 

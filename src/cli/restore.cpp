@@ -69,7 +69,7 @@ Action define_restore(CLI::App& command) {
       ->needs(backups);
   auto* shares = command.add_flag("--with-shares", selection.with_shares,
                                   "Bring the shares back too, if it adopts or no user has a key");
-  command.add_option("--job", selection.jobs, "Take this job back too [default names: its arrays]")
+  command.add_option("--job", selection.jobs, "Take this job back, with all its arrays")
       ->type_name("JOB")
       ->allow_extra_args(false)
       ->excludes("--as")
@@ -78,6 +78,9 @@ Action define_restore(CLI::App& command) {
       ->type_name("PREFIX")
       ->allow_extra_args(false)
       ->excludes("--as")
+      ->needs(backups);
+  command.add_option("--user", selection.user, "Whose jobs those are. The operator is ''")
+      ->type_name("NAME")
       ->needs(backups);
   auto* adopt =
       command

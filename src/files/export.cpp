@@ -7,12 +7,14 @@
 #include "files/backup_note.hpp"
 #include "files/contents.hpp"
 #include "files/drafts.hpp"
+#include "files/labels/steps_note.hpp"
 #include "files/labels/stored.hpp"
 #include "files/layout_note.hpp"
 #include "files/nodes/exporting.hpp"
 #include "files/tiles.hpp"
 #include "files/transfers.hpp"
 #include "files/unstacked_array.hpp"
+#include "store/client/cluster.hpp"
 #include "tarn/files.hpp"
 
 namespace tarn {
@@ -144,6 +146,20 @@ files::Contents contents_for(const std::vector<dynamic::Array>& arrays,
   return contents;
 }
 
+// It comes after the snapshot, so it knows of every step that the values hold.
+void note_steps(const std::vector<library::Record>& records, files::Contents& contents) {
+  catalog::NamesOf question{.only_with_steps = true};
+  for (const library::Record& record : records) question.arrays.insert(record.id);
+  const auto written = library::checked(
+      "looking up its named steps",
+      library::program("an export")
+          .connection->ask<catalog::NamesOf::Reply>([&](store::Client& store, auto done) {
+            store.cluster().call(question, std::move(done));
+          }));
+  for (std::size_t k = 0; k < records.size(); ++k)
+    if (written.contains(records[k].id)) labels::add_steps_note(contents.variables[k].attributes);
+}
+
 // False if the nodes were given up, and nothing was written.
 bool write_arrays(const files::Listing& list, const fs::path& file, const ExportOptions& options,
                   files::Nodes& nodes) {
@@ -169,6 +185,7 @@ bool write_arrays(const files::Listing& list, const fs::path& file, const Export
     fields.push_back(labels::load(array, labels::Axes::kOfVariable));
   }
   files::Contents contents = contents_for(arrays, std::move(fields), options);
+  note_steps(records, contents);
   contents.compression = compression;
   Index total = 0;
   for (const dynamic::Array& array : arrays) {

@@ -6,6 +6,7 @@
 #include "files/labels/growing.hpp"
 #include "files/labels/new_array.hpp"
 #include "files/labels/stacking.hpp"
+#include "files/labels/steps_note.hpp"
 #include "files/labels/stored.hpp"
 #include "files/layout_note.hpp"
 #include "files/nodes/importing.hpp"
@@ -77,6 +78,7 @@ Imported add_to(labels::NewArrays& arrays, const files::Series& series, const st
   labels::Field field = series.field();
   if (growing) files::prepare_to_grow(field);
   const labels::Variable main = labels::stacked(field.variable);
+  if (series.holds_steps()) labels::add_steps_note(field.variable.attributes);
   const labels::Opened made =
       arrays.add(name, field, [&](const std::string& hidden, const Attributes& stored) {
         copy_in(series, field,

@@ -38,6 +38,7 @@ class Series {
   const std::vector<std::string>& warnings() const { return warnings_.texts(); }
   const Shape& chunk() const { return sources_.front().chunk(); }
   const std::string& layout() const { return sources_.front().layout(); }
+  bool holds_steps() const { return std::ranges::any_of(sources_, &Source::holds_steps); }
 
   // The values in the type of the target's variable, and in its units if they are times. Any thread
   // may call this.

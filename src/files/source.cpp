@@ -7,6 +7,7 @@
 #include "files/drafts.hpp"
 #include "files/gaps.hpp"
 #include "files/given_times.hpp"
+#include "files/labels/steps_note.hpp"
 #include "files/layout_note.hpp"
 #include "files/tiles.hpp"
 #include "files/time_scales.hpp"
@@ -66,6 +67,11 @@ Source::Source(const Path& path, Stored stored, const Readings& readings)
       stored_(std::move(stored)),
       decoder_(stored_, readings),
       layout_(labels::text_of(stored_.attributes, kLayoutKey)) {}
+
+bool Source::holds_steps() const {
+  TypedAttributes attributes = stored_.attributes;
+  return labels::take_steps_note(attributes);
+}
 
 void Source::read_from(wire::Reader& reader) {
   auto all = fields();

@@ -29,6 +29,7 @@ class Source {
   const Shape& chunk() const { return chunk_; }
   // What an export recorded of its array's layout, or nothing.
   const std::string& layout() const { return layout_; }
+  bool holds_steps() const;
   const Decoder& decoder() const { return decoder_; }
   // Of all the files that it and its labels are read from.
   const Stamps& stamps() const { return stamps_; }

@@ -11,7 +11,9 @@ void publish(const Publication& publication) {
   finish_saves();
   loops::Program& running = program(kWhat);
   const store::Unchanged reads = publication.inputs ? *publication.inputs : store::Unchanged{};
-  catalog::Publish edit{.terms = {publication.premises, true}, .step = publication.step};
+  catalog::Publish edit{.terms = {publication.premises, true},
+                        .step = publication.step,
+                        .foreign = {publication.foreign}};
   for (const auto& [pending, name] : publication.pending_and_final) {
     if (std::ranges::count(publication.replaced, name, &Record::name) == 0 || name.starts_with('.'))
       check_new_name(kWhat, name);

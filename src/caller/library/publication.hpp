@@ -12,7 +12,8 @@ struct Publication {
   std::vector<Record> replaced;
   Unwritten inputs;  // All that the new arrays were computed from.
   catalog::Premises premises;
-  catalog::NamedStep step;  // If it has a name, it is saved too.
+  catalog::NamedStep step;        // If it has a name, it is saved too.
+  std::set<std::string> foreign;  // The final names of those that hold an export's named steps.
 };
 
 // All or none. Throws Conflict if an array to be replaced has since lost its name, or grown, or if

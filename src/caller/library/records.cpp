@@ -173,6 +173,7 @@ Opened open(const std::string& name, const std::function<void(const Record&)>& c
     Record record = record_of(name);
     check_sound(record);
     if (check) check(record);
+    arrays.note_opening(record.id, record.name);
     // If it has grown, its handles are replaced, but not under a step that may have used them.
     if (open_step() != nullptr)
       if (auto known = already_open(record)) return std::move(*known);

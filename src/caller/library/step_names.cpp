@@ -4,6 +4,7 @@
 #include "caller/library/runtime.hpp"
 #include "caller/library/steps.hpp"
 #include "store/client/call_text.hpp"
+#include "store/client/cluster.hpp"
 #include "tarn/array.hpp"
 #include "tarn/jobs.hpp"
 
@@ -11,12 +12,15 @@ namespace tarn {
 namespace library {
 namespace {
 
+constexpr std::size_t kMostOpenArraysTold = 256;
+
 bool change_job(const char* function, catalog::ChangeJob::Kind kind, const std::string& job) {
   loops::Program& running = program(function);
   if (open_step() != nullptr) throw Error(fmt::format("{} can't be used inside a step", function));
   finish_saves();
   const auto changed = running.connection->ask([&](store::Client& store, auto done) {
-    store.change_job({kind, job}, std::move(done));
+    store.change_job({.kind = kind, .subject = job, .terms = {.only_own_changes = true}},
+                     std::move(done));
   });
   if (changed.code() == Code::kNotFound) return false;
   check(fmt::format("{} of \"{}\"", function, job), changed.status());
@@ -29,25 +33,34 @@ std::optional<catalog::NamedStep> begin_named(loops::Program& program, const std
                                               Language language) {
   if (is_made_up(name)) return catalog::NamedStep{name};  // It is an extension's.
   const std::string what = fmt::format("the step named \"{}\"", name);
+  catalog::AskStep question{name};
+  if (language == Language::kPython) {
+    question.name.insert(0, catalog::kPythonsPrefix);
+  } else if (program.arrays.count() <= kMostOpenArraysTold) {
+    for (const auto& [slot, array] : program.arrays.census().live)
+      if (!array->spec.is_transient()) question.open.insert(array->spec.id);
+  }
   check(what, store::check_call_name(name));
-  std::string recorded(language == Language::kPython ? catalog::kPythonsPrefix : "");
-  recorded += name;
+  check(what, store::check_call_name(question.name));
   const auto reply = checked(
       what, program.connection->ask<catalog::AskStep::Reply>([&](store::Client& store, auto done) {
-        store.ask_step(recorded, std::move(done));
+        store.cluster().call(question, std::move(done));
       }));
   if (reply.is_saved) return std::nullopt;
-  return catalog::NamedStep{std::move(recorded), reply.begun};
+  return catalog::NamedStep{std::move(question.name), reply.begun};
 }
 
-void note_written(loops::Program& program, const std::set<ArrayId>& written,
-                  catalog::NamedStep& step) {
+void note_uses(loops::Program& program, const std::set<ArrayId>& written,
+               const blocks::BlockSets& read, loops::Slot first_slot, catalog::NamedStep& step) {
   for (const ArrayId array : written) {
     const loops::Arrays::Pointer known = program.arrays.find(array);
-    if (!known || !known->spec.is_transient()) step.arrays[array] = known ? known->spec.name : "";
+    if (known && known->spec.is_transient()) continue;
+    step.arrays[array] = program.arrays.opened_as(array);
+    step.later.opens_first |= known && known->spec.slot < first_slot;
   }
   step.is_idle = step.arrays.empty();
   if (!step.is_idle) return;
+  for (const auto& [array, blocks] : read) step.later.read.insert(array);
   for (const auto& [slot, array] : program.arrays.census().live)
     if (!array->spec.is_transient()) step.arrays[array->spec.id] = array->spec.name;
 }

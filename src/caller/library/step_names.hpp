@@ -17,8 +17,8 @@ enum class Language : std::uint8_t { kCpp, kPython };
 std::optional<catalog::NamedStep> begin_named(loops::Program& program, const std::string& name,
                                               Language language = Language::kCpp);
 
-// Once its closure has run.
-void note_written(loops::Program& program, const std::set<ArrayId>& written,
-                  catalog::NamedStep& step);
+// Once its closure has run. Handles below `first_slot` are older than the step.
+void note_uses(loops::Program& program, const std::set<ArrayId>& written,
+               const blocks::BlockSets& read, loops::Slot first_slot, catalog::NamedStep& step);
 
 }  // namespace tarn::library

@@ -101,6 +101,7 @@ Begun run_closure(loops::Program& program, const StepOptions& options, bool over
                   const std::function<void()>& closure, const loops::Reach& reach = {}) {
   std::optional<catalog::NamedStep> named;
   if (!options.name.empty() && !(named = begin_named(program, options.name))) return {};
+  const loops::Slot first_slot = program.arrays.slots();
 
   Begun begun =
       begin_step(program, options, {.name = options.name, .overlapped = overlapped}, reach);
@@ -132,7 +133,8 @@ Begun run_closure(loops::Program& program, const StepOptions& options, bool over
     call(closure, program, open, options, true);
     check(kStep, open.flush());
     if (named)
-      note_written(program, begun.chain->savepoint(*begun.step).written.arrays_written, *named);
+      note_uses(program, begun.chain->savepoint(*begun.step).written.arrays_written,
+                begun.step->log.effects().read, first_slot, *named);
   } catch (const Error& error) {
     // The earlier step's own error says more, such as that its outcome is unknown.
     if (give_up()) finish_saves();

@@ -90,6 +90,7 @@ class Arrays {
     unlist(id);
     std::erase_if(private_, [&](const auto& entry) { return entry.first.second == id; });
     in_last_tier_.erase(id);
+    new_names_.erase(id);
   }
 
   // Null for the handle of an array that is gone.
@@ -106,6 +107,18 @@ class Arrays {
     const std::lock_guard lock(mutex_);
     const Pointer array = own(id);
     return array ? array : with_id(id);
+  }
+
+  void note_opening(ArrayId id, const std::string& name) {
+    if (const std::string earlier = opened_as(id); earlier.empty() || earlier == name) return;
+    const std::lock_guard lock(mutex_);
+    new_names_[id] = name;
+  }
+  // The name under which it was last opened, or nothing.
+  std::string opened_as(ArrayId id) const {
+    const Pointer array = find(id);
+    const std::lock_guard lock(mutex_);
+    return new_names_.contains(id) ? new_names_.at(id) : array ? array->spec.name : "";
   }
 
   // The same array, with its blocks in the groups that have them by this map. Those that the other
@@ -202,6 +215,7 @@ class Arrays {
   mutable std::vector<catalog::LayoutSpec> layouts_;  // Theirs, or else empty.
   std::map<std::pair<std::thread::id, ArrayId>, Pointer> private_;
   std::map<ArrayId, Pointer> in_last_tier_;
+  std::map<ArrayId, std::string> new_names_;  // Where a handle may have an older one.
   Slot slots_ = detail::kNoSlot + 1;
   std::uint64_t most_blocks_ = 0;
 };

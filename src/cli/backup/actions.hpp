@@ -25,9 +25,10 @@ struct Selection {
   std::vector<std::string> names;        // Or prefixes that end in a slash. By default, all.
   std::string new_name;                  // For the only one of those.
   bool with_shares = false;
-  // These go back to the backup. With no `names`, their arrays are the ones to restore.
+  // These go back to the backup. Their arrays are restored, besides any `names`.
   std::vector<std::string> jobs;
   std::vector<std::string> job_prefixes;
+  std::optional<std::string> user;  // Whose jobs those are. The operator's name is empty.
 };
 Status restore_backup(Crew& crew, const Selection& selection);
 

@@ -1,5 +1,8 @@
 #include "cli/backup/jobs.hpp"
 
+#include <fmt/ranges.h>
+
+#include "store/catalog/grant.hpp"
 #include "store/catalog/old_steps.hpp"
 #include "store/catalog/selection.hpp"
 
@@ -20,18 +23,8 @@ std::set<ArrayId> with_unrecorded_steps(const backup::Contents& contents) {
   return arrays;
 }
 
-// Of the keys that a name selects. Users may well have jobs of the same name.
-Status narrow(std::set<catalog::JobKey>& keys, const std::string& name,
-              const std::set<std::string>& owners) {
-  const auto has_one_user = [&] {
-    return keys.empty() || keys.begin()->first == keys.rbegin()->first;
-  };
-  if (keys.empty())
-    return fault(Code::kNotFound, "neither the backup nor the cluster has a job \"{}\"", name);
-  if (!has_one_user())
-    std::erase_if(keys, [&](const auto& key) { return !owners.contains(key.first); });
-  if (!keys.empty() && has_one_user()) return {};
-  return fault(Code::kInvalid, "several users have a job \"{}\". Name one user's arrays too", name);
+bool is_writable_by(const std::string& user, const catalog::ArrayInfo& array) {
+  return catalog::Grant{array.owner, array.shares}.right_of(user) == Right::write;
 }
 
 }  // namespace
@@ -39,36 +32,86 @@ Status narrow(std::set<catalog::JobKey>& keys, const std::string& name,
 JobChoice::JobChoice(const backup::Contents& contents) {
   std::vector<const catalog::ArrayInfo*> all;
   for (const catalog::ArrayInfo& array : contents.arrays)
-    arrays_[array.id] = all.emplace_back(&array);
-  saved_ = contents.jobs.records
-               ? *contents.jobs.records
-               : catalog::JobRecords{catalog::jobs_of_old_steps(contents.old_steps, all),
-                                     with_unrecorded_steps(contents)};
+    by_name_[array.name] = arrays_[array.id] = all.emplace_back(&array);
+  if (contents.jobs.records) {
+    saved_ = *contents.jobs.records;
+    return;
+  }
+  const catalog::Past past{.names = contents.old_names, .noted = with_unrecorded_steps(contents)};
+  saved_ = {catalog::jobs_of_old_steps(contents.old_steps, all, past), past.noted};
 }
 
-Status JobChoice::choose(const catalog::Jobs& present, Selection& selection) {
-  std::set<std::string> owners;
-  for (const std::string& name : selection.names)
-    for (const auto& [id, array] : arrays_)
-      if (catalog::Selection(name, name == array->name).includes(array->name, false))
-        owners.insert(array->owner);
+std::set<std::string> JobChoice::arrays_of(const catalog::JobKey& key, const catalog::Jobs& present,
+                                           const std::set<std::string>& taken) const {
+  std::set<std::string> names;
+  const auto add = [&](ArrayId array) {
+    if (arrays_.contains(array)) names.insert(arrays_.at(array)->name);
+  };
+  if (const auto saved = saved_.jobs.find(key);
+      saved != saved_.jobs.end() && saved->second.has_written)
+    for (const auto& [name, listed] : saved->second.arrays) add(listed.array);
+  const auto later = present.find(key);
+  if (later == present.end() || !later->second.has_written) return names;
+  for (const auto& [name, listed] : later->second.arrays) {
+    add(listed.array);
+    add(listed.later.first);
+    // A name that only a rename gave may be the one under which its array was just set aside.
+    if (by_name_.contains(name) && is_writable_by(key.first, *by_name_.at(name)) &&
+        !(listed.is_alias && taken.contains(name)))
+      names.insert(name);
+  }
+  return names;
+}
+
+// Of the keys that a name selects. Users may well have jobs of the same name.
+Status JobChoice::narrow(std::set<catalog::JobKey>& keys, const std::string& name,
+                         const catalog::Jobs& present, const Selection& selection) const {
+  std::erase_if(keys,
+                [&](const auto& key) { return selection.user.value_or(key.first) != key.first; });
+  if (keys.empty())
+    return fault(Code::kNotFound, "neither the backup nor the cluster has a job \"{}\"{}", name,
+                 selection.user ? " of that user" : "");
+  std::set<std::string> users;
+  for (const auto& [user, job] : keys) users.insert(user);
+  if (users.size() == 1) return {};
+  std::map<std::string, const catalog::ArrayInfo*> named;
+  for (const auto& [text, array] : by_name_)
+    for (const std::string& wanted : selection.names)
+      if (catalog::Selection(wanted, wanted == text).includes(text, false)) named[text] = array;
+  std::set<std::string> writers;
+  for (const catalog::JobKey& key : keys)
+    for (const std::string& array : arrays_of(key, present, {}))
+      if (named.contains(array)) writers.insert(key.first);
+  // No ledger lists an array that its job has only added to outside steps.
+  if (writers.empty())
+    for (const auto& [text, array] : named)
+      std::ranges::copy_if(users, std::inserter(writers, writers.end()),
+                           [&one = *array](const auto& user) { return is_writable_by(user, one); });
+  std::erase_if(keys, [&](const auto& key) { return !writers.contains(key.first); });
+  if (writers.size() == 1) return {};
+  std::vector<std::string> options;
+  for (const std::string& user : users) options.push_back("--user " + catalog::for_shell(user));
+  return fault(Code::kInvalid, "several users have a job \"{}\". Add {}", name,
+               fmt::join(options, " or "));
+}
+
+Status JobChoice::choose(const catalog::Jobs& present, const std::set<std::string>& taken,
+                         Selection& selection) {
   for (const bool is_prefix : {false, true}) {
     for (const std::string& name : is_prefix ? selection.job_prefixes : selection.jobs) {
       std::set<catalog::JobKey> keys;
       for (const catalog::Jobs* jobs : {&present, &std::as_const(saved_).jobs})
         for (const auto& [key, ledger] : *jobs)
           if (is_prefix ? key.second.starts_with(name) : key.second == name) keys.insert(key);
-      if (Status status = narrow(keys, name, owners); !status.ok()) return status;
+      if (Status status = narrow(keys, name, present, selection); !status.ok()) return status;
       named_.merge(keys);
     }
   }
-  if (named_.empty() || !selection.names.empty()) return {};
-  std::set<std::string> names;
-  for (const auto& [key, ledger] : saved_.jobs) {
-    if (!named_.contains(key) || !ledger.has_written) continue;
-    for (const auto& [name, listed] : ledger.arrays)
-      if (arrays_.contains(listed.array)) names.insert(arrays_.at(listed.array)->name);
-  }
+  if (named_.empty())
+    return selection.user ? fault(Code::kInvalid, "--user goes with --job or --job-prefix")
+                          : Status{};
+  std::set<std::string> names(selection.names.begin(), selection.names.end());
+  for (const catalog::JobKey& key : named_) names.merge(arrays_of(key, present, taken));
   selection.names.assign(names.begin(), names.end());
   if (!names.empty()) return {};
   return fault(Code::kNotFound,
@@ -84,7 +127,13 @@ catalog::RestoredJobs JobChoice::for_arrays(const std::map<ArrayId, ArrayId>& re
     names.insert(arrays_.at(old)->name);
     owners.insert(arrays_.at(old)->owner);
     if (saved_.unaccounted.contains(old)) jobs.brought.unaccounted.insert(array);
+    if (saved_.later.stepped.contains(old)) jobs.brought.later.stepped.insert(array);
   }
+  if (selection.names.empty()) jobs.taken_back.later.forgetters = saved_.later.forgetters;
+  // One that stays behind may still be in the cluster.
+  const auto renumbered = [&](ArrayId array) {
+    return restored.contains(array) && !jobs.is_aside ? restored.at(array) : array;
+  };
   for (const catalog::JobKey& key : named_) jobs.taken_back.jobs[key] = {};
   for (auto [key, ledger] : saved_.jobs) {
     const bool is_taken_back = selection.names.empty() || named_.contains(key);
@@ -98,11 +147,21 @@ catalog::RestoredJobs JobChoice::for_arrays(const std::map<ArrayId, ArrayId>& re
       });
     for (auto& [name, listed] : ledger.arrays) {
       const auto now = restored.find(listed.array);
-      is_touched |= ledger.has_written && (now != restored.end() || names.contains(name));
+      const bool has_name =
+          names.contains(name) && (by_name_.at(name)->owner == key.first ||
+                                   !listed.is_given_up(arrays_.contains(listed.array)));
+      is_touched |= ledger.has_written && (now != restored.end() || has_name);
       is_whole &= now != restored.end() || !arrays_.contains(listed.array);
-      if (listed.array == catalog::Ledgers::kVacant) continue;
+      if (ledger.has_written && now != restored.end())
+        jobs.brought.later.stepped.insert(now->second);
+      listed.later.first = renumbered(listed.later.first);
+      if (listed.array == catalog::Ledger::kVacant) continue;
       listed.array = now == restored.end() || jobs.is_aside ? ArrayId{} : now->second;
     }
+    for (auto& [step, inputs] : ledger.later.inputs)
+      for (auto& [name, array] : inputs) array = renumbered(array);
+    for (const ArrayId array : std::exchange(ledger.later.parted, {}))
+      ledger.later.parted.insert(renumbered(array));
     if (!is_whole) ledger.suspicion = catalog::Ledger::Suspicion::kRestore;
     if (is_taken_back || is_touched)
       (is_taken_back ? jobs.taken_back : jobs.brought).jobs[key] = std::move(ledger);

@@ -31,10 +31,10 @@ Status in_batches(StoreConnection& store, std::size_t count, Start start) {
 }
 
 // A pending array's name starts with this, which says which array it is to become.
-constexpr std::size_t kRandomDigits = 6;
+constexpr std::size_t kRandomDigits = 2;
 std::string pending_stem(const std::string& name) {
-  return fmt::format("{}{:06x}", catalog::kRestoringPrefix,
-                     storage::checksum_of(std::as_bytes(std::span(name))) >> 40);
+  return fmt::format("{}{:010x}", catalog::kRestoringPrefix,
+                     storage::checksum_of(std::as_bytes(std::span(name))) >> 24);
 }
 
 bool has_keys(const catalog::ClusterMap& map) {
@@ -47,10 +47,9 @@ class RestoreRun {
       : crew_(crew), store_(crew.store()), manifest_(manifest), selection_(std::move(selection)) {}
 
   Status run() {
-    for (const auto step :
-         {&RestoreRun::choose_jobs, &RestoreRun::choose, &RestoreRun::remove_leftovers,
-          &RestoreRun::create, &RestoreRun::fill, &RestoreRun::freeze_tags,
-          &RestoreRun::check_users_again, &RestoreRun::reinstate}) {
+    for (const auto step : {&RestoreRun::choose, &RestoreRun::remove_leftovers, &RestoreRun::create,
+                            &RestoreRun::fill, &RestoreRun::freeze_tags,
+                            &RestoreRun::check_users_again, &RestoreRun::reinstate}) {
       Status status = (this->*step)();
       if (status.ok()) continue;
       if (step == &RestoreRun::reinstate && status.code == Code::kOutcomeUnknown)
@@ -69,18 +68,22 @@ class RestoreRun {
  private:
   store::Client& client() { return store_.client(); }
 
-  Status choose_jobs() {
-    const auto present = store_.ask<catalog::JobRecords>(&store::Client::list_jobs);
-    return present.ok() ? jobs_.choose(present->jobs, selection_) : present.status();
+  Status choose_jobs(const Arrays& present) {
+    const auto records = store_.ask<catalog::JobRecords>(&store::Client::list_jobs);
+    if (!records.ok()) return records.status();
+    std::set<std::string> taken;
+    for (const catalog::ArrayInfo& array : present) taken.insert(array.name);
+    return jobs_.choose(records->jobs, taken, selection_);
   }
 
   Status choose() {
+    const auto present = store_.ask<Arrays>(&store::Client::list, std::string());
+    if (!present.ok()) return present.status();
+    if (Status status = choose_jobs(*present); !status.ok()) return status;
     auto chosen = choose_arrays(manifest_.contents.arrays, selection_,
                                 [this] { return crew_.loop().random(); });
     if (!chosen.ok()) return chosen.status();
     chosen_ = std::move(*chosen);
-    const auto present = store_.ask<Arrays>(&store::Client::list, std::string());
-    if (!present.ok()) return present.status();
     if (Status free = check_names_are_free(*present); !free.ok()) return free;
     if (Status status = check_users(*present); !status.ok()) return status;
     for (catalog::ArrayInfo& array : chosen_)
@@ -98,7 +101,10 @@ class RestoreRun {
     }
     for (const catalog::ArrayInfo& array : chosen_) {
       if (!std::ranges::binary_search(present, array.name, {}, &catalog::ArrayInfo::name)) continue;
-      return fault(Code::kExists, "\"{}\" exists already. Give another name with --as", array.name);
+      return fault(Code::kExists, "\"{}\" exists already. {}", array.name,
+                   selection_.jobs.empty() && selection_.job_prefixes.empty()
+                       ? "Give another name with --as"
+                       : "To take a job back, first remove or rename all its arrays");
     }
     return {};
   }
@@ -122,7 +128,7 @@ class RestoreRun {
   }
 
   std::string pending_name(const std::string& name) {
-    return fmt::format("{}{:06x}", pending_stem(name), crew_.loop().random() >> 40);
+    return fmt::format("{}{:02x}", pending_stem(name), crew_.loop().random() >> 56);
   }
 
   Status create() {

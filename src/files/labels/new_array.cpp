@@ -1,5 +1,6 @@
 #include "files/labels/new_array.hpp"
 
+#include "files/labels/steps_note.hpp"
 #include "store/catalog/selection.hpp"
 
 namespace tarn::labels {
@@ -32,9 +33,7 @@ Opened NewArrays::add(const std::string& name, Field field, const Make& make) {
     fail(
         "an array of that name already exists. Choose another name. To replace it with that array "
         "afterwards, use Python's tarn.save(x, name, mode=\"w\")");
-  // Release 0.5.0 left such notes in its exports.
-  std::erase_if(field.variable.attributes,
-                [](const auto& one) { return one.first.starts_with("_NC_tarn_steps_"); });
+  if (take_steps_note(field.variable.attributes)) foreign_.insert(name);
   Attributes attributes = plain_attributes(field);
   const Draft& draft = drafts_.emplace_back(name, field);
   attributes[kFieldKey] = draft.packed.reference();
@@ -58,6 +57,7 @@ void NewArrays::finish(library::Publication publication) {
   for (const Draft& draft : drafts_)
     publication.pending_and_final.emplace_back(draft.hidden.text(), draft.name);
   publication.replaced = replaced_;
+  publication.foreign = foreign_;
   library::publish(publication);
   for (Draft& draft : drafts_) {
     draft.hidden.give_up();

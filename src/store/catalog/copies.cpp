@@ -72,7 +72,8 @@ Status Directory::start_copy(const StartCopy& start, const Origin& origin,
   Copying copying{start.from};
   for (ArrayInfo& copy : *copies) {
     const blocks::Original original{copy.id, copy.standing.is_tag};
-    copy.id = next_id();
+    const ArrayId source = std::exchange(copy.id, next_id());
+    if (ledgers_.is_strict()) ledgers_.note_heir(source, copy.id);
     grants_[copy.id] = {.owner = copy.owner, .original = original};
     copying.drafts.push_back(
         {copy.id, original, std::exchange(copy.name, name_of_draft(copy.id)), copy.layout});

@@ -45,7 +45,7 @@ Outcome Directory::create(ArrayInfo array, const Origin& origin) {
   array.doubt = {};
   array.standing = {};
   grants_[id].owner = origin.user;
-  if (!is_hidden(array.name)) ledgers_.note_creation(array.name);
+  if (!is_hidden(array.name)) ledgers_.note_creation(id, array.name);
   insert(std::move(array), origin);
   return {.array = id, .owner = origin.user};
 }
@@ -78,7 +78,8 @@ Outcome Directory::remove(const std::string& name, const Origin& origin) {
   if (!is_hidden(name)) removals_.names[id] = name;
   removals_.heirs.forget(id);
   restoring_.jobs.by_keeper.erase(id);
-  ledgers_.note_removal(id);
+  ledgers_.note_removal(id, name, origin.program);
+  later_.old_names.first.erase(id);
   if (const auto claim = later_.claims.extract(id))
     index_.touch(reference_in(claim.mapped().amend.changes));
   std::erase_if(later_.replaced, [&](const Replaced& old) { return old.array == id; });
@@ -102,7 +103,8 @@ Outcome Directory::rename(const std::string& from, const std::string& to, const 
   if (entries_.contains(to)) return {taken(to)};
   ArrayInfo array = extract(from);
   const ArrayId id = array.id;
-  if (!is_hidden(from) && !is_hidden(to)) ledgers_.note_rename(id, from, to);
+  if (!is_hidden(from) && !is_hidden(to)) ledgers_.note_rename(id, from, to, origin.program);
+  if (!ledgers_.is_ready() && !is_hidden(from)) later_.old_names.first[id].push_back(from);
   array.name = to;
   insert(std::move(array), origin);
   return {.array = id};
@@ -129,7 +131,8 @@ Outcome Directory::publish(const Publish& publish, const Origin& origin) {
                   "meanwhile, so nothing was saved. Open it again")};
   }
   if (Status status = check(publish.terms.premises, origin.user); !status.ok()) return {status};
-  if (Status status = save_step_of(publish, origin.user); !status.ok()) return {status};
+  if (Status status = save_step_of(publish, origin); !status.ok()) return {status};
+  note_old_successors(publish);
   for (const auto& [from, to] : publish.renames) {
     if (entries_.contains(to)) {
       ArrayInfo& successor = entries_.at(from).array;
@@ -282,7 +285,7 @@ void Directory::insert(ArrayInfo array, const Origin& origin) {
   if (!is_hidden(array.name)) ledgers_.note_name_given(array.name);
   index(array, true);
   std::string name = array.name;
-  entries_.emplace(std::move(name), NamedArray{std::move(array), origin.now_s});
+  entries_.emplace(std::move(name), NamedArray{std::move(array), origin.now_s, {origin.program}});
 }
 
 NamesOf::Reply Directory::names_of(const std::set<ArrayId>& arrays, const std::string& user) const {

@@ -28,13 +28,19 @@ struct Origin {
   std::uint32_t deleted_s = 0;  // As in entry::Apply, which stores it.
   // A restore's pending arrays may pass the catalog's limit, as their own names may be shorter.
   bool has_room_for_restores = false;
+  Program program{};  // As in Change, which stores it.
   TARN_FIELDS(user, now_s)
 };
 
 struct NamedArray {
   ArrayInfo array;
   std::uint32_t named_s = 0;
-  TARN_FIELDS(array, named_s)
+  struct Naming {
+    static constexpr std::uint32_t kSinceFormat = 8;
+    Program by{};
+    TARN_FIELDS(by)
+  } naming;
+  TARN_FIELDS(array, named_s, naming)
 };
 
 // An amendment that waits for its step to commit.
@@ -91,8 +97,11 @@ class Directory {
   // These are in named_steps.cpp.
   const Ledgers& ledgers() const { return ledgers_; }
   Result<AskStep::Reply> ask(const AskStep& question, const std::string& user) const;
-  Status save_step(const NamedStep& step, const std::string& user);
+  Status save_step(const NamedStep& step, const Origin& origin);
   Status change_job(const ChangeJob& change, const Origin& origin);
+  void make_ledgers_strict() { ledgers_.become_strict(); }
+  void note_sharing() { ledgers_.note_sharing(); }
+  Past past() const;  // Until the ledgers are ready.
   void take_in_old_steps(JobRecords part, bool is_last);
   std::vector<const ArrayInfo*> all_arrays() const;  // But for the library's own.
 
@@ -197,7 +206,8 @@ class Directory {
     dropping_.erase(array);
     grants_.erase(array);
     doubted_.marks.erase(array);
-    ledgers_.account_for(array);
+    ledgers_.note_drop(array);
+    if (!ledgers_.is_strict()) old_.successors.erase(array);
     deleted_.heirs.erase(array);
     removals_.names.erase(array);
     for (auto& [names, arrays] : removals_.replacements) arrays.erase(array);
@@ -230,7 +240,7 @@ class Directory {
   void sweep_as_format_3(std::uint32_t now_s);
 
   TARN_FIELDS(entries_, grants_, dropping_, last_id_, bytes_, later_, runs_, doubted_, copies_,
-              deleted_, removals_, unused_, restoring_, ledgers_)
+              deleted_, removals_, old_, restoring_, ledgers_)
   void read_from(wire::Reader& reader);
 
  private:
@@ -241,11 +251,11 @@ class Directory {
 
     std::map<ArrayId, Claim> claims;
     std::uint32_t now_s = 0;
-    std::pair<std::map<ArrayId, std::vector<std::string>>, std::uint64_t> unused;
+    std::pair<std::map<ArrayId, std::vector<std::string>>, std::uint64_t> old_names;
     std::uint64_t stock_epoch = 0;
     std::set<std::string> left_coordinates;  // Those that some removed array had.
     std::vector<Replaced> replaced;
-    TARN_FIELDS(claims, now_s, unused, stock_epoch, left_coordinates, replaced)
+    TARN_FIELDS(claims, now_s, old_names, stock_epoch, left_coordinates, replaced)
   };
 
   struct Doubted {
@@ -264,7 +274,8 @@ class Directory {
     TARN_FIELDS(under_way)
   };
 
-  struct Unused {
+  // This and Later::old_names last until the ledgers are ready. See Past.
+  struct Old {
     static constexpr std::uint32_t kSinceFormat = 6;
 
     std::map<ArrayId, std::pair<ArrayId, RangeSet>> successors;
@@ -343,9 +354,13 @@ class Directory {
   }
   void index(const ArrayInfo& array, bool is_there);
   Ledgers::Present present() const;
-  Result<Ledgers::Named> arrays_of(const NamedStep& step, const std::string& user) const;
+  Ledgers::Named with_names(const std::set<ArrayId>& arrays, const std::string& user) const;
+  Result<Ledgers::Uses> uses_of(const NamedStep& step, const Origin& origin) const;
+  bool may_write(const std::string& user, ArrayId array) const;
+  Status settle_step(const ChangeJob& change, const std::string& user);
+  void note_old_successors(const Publish& publish);
   // Comes before the renames, once nothing else can refuse them.
-  Status save_step_of(const Publish& publish, const std::string& user);
+  Status save_step_of(const Publish& publish, const Origin& origin);
   void note_use(const ArrayInfo& array, const Origin& origin);
   void release(const std::string& reference, ArrayId array);
   void carry_out(const Amend& amend);
@@ -366,7 +381,7 @@ class Directory {
   Doubted doubted_;
   Copies copies_;
   Deleted deleted_;
-  Unused unused_;
+  Old old_;
   Removals removals_;
   Restoring restoring_;
   Ledgers ledgers_;

@@ -13,14 +13,23 @@ StepName::StepName(std::string_view name) {
   step += name.substr(job.size());
 }
 
+std::string StepName::step_in_other_language() const {
+  return step.starts_with(kPythonsPrefix) ? std::string(without_language(step))
+                                          : std::string(kPythonsPrefix) + step;
+}
+
 void JobRecords::add(JobRecords part) {
   unaccounted.merge(part.unaccounted);
+  later.stepped.merge(part.later.stepped);
+  later.forgetters.merge(part.later.forgetters);
   jobs.merge(part.jobs);
   for (auto& [key, rest] : part.jobs) {
     Ledger& ledger = jobs.at(key);
     ledger.steps.merge(rest.steps);
     ledger.stranded.merge(rest.stranded);
     ledger.arrays.merge(rest.arrays);
+    ledger.later.inputs.merge(rest.later.inputs);
+    ledger.later.parted.merge(rest.later.parted);
   }
 }
 
@@ -33,11 +42,15 @@ std::vector<JobRecords> JobRecords::in_parts(std::size_t bytes) const {
     return parts.back();
   };
   for (const ArrayId array : unaccounted) part_for(array).unaccounted.insert(array);
+  for (const ArrayId array : later.stepped) part_for(array).later.stepped.insert(array);
+  for (const std::string& user : later.forgetters) part_for(user).later.forgetters.insert(user);
   for (const auto& [key, ledger] : jobs) {
-    const Ledger head{.suspicion = ledger.suspicion,
-                      .has_written = ledger.has_written,
-                      .is_accepted_bare = ledger.is_accepted_bare,
-                      .is_blind = ledger.is_blind};
+    const Ledger head{
+        .suspicion = ledger.suspicion,
+        .has_written = ledger.has_written,
+        .is_accepted_bare = ledger.is_accepted_bare,
+        .is_blind = ledger.is_blind,
+        .later = {.forgotten = ledger.later.forgotten, .opens_first = ledger.later.opens_first}};
     const auto ledger_for = [&, &key = key](const auto& item) -> Ledger& {
       return part_for(item).jobs.try_emplace(key, head).first->second;
     };
@@ -45,6 +58,8 @@ std::vector<JobRecords> JobRecords::in_parts(std::size_t bytes) const {
     for (const auto& step : ledger.steps) ledger_for(step).steps.insert(step);
     for (const auto& step : ledger.stranded) ledger_for(step).stranded.insert(step);
     for (const auto& array : ledger.arrays) ledger_for(array).arrays.insert(array);
+    for (const auto& step : ledger.later.inputs) ledger_for(step).later.inputs.insert(step);
+    for (const ArrayId array : ledger.later.parted) ledger_for(array).later.parted.insert(array);
   }
   return parts;
 }

@@ -14,6 +14,10 @@ namespace tarn::catalog {
 // Begins the name of a Python step, which is so kept apart from a C++ step of the same job.
 inline constexpr std::string_view kPythonsPrefix = "\tpy\t";
 
+inline std::string_view without_language(std::string_view step) {
+  return step.substr(step.starts_with(kPythonsPrefix) ? kPythonsPrefix.size() : 0);
+}
+
 // A name, cut before its last slash. One that has none is a job by itself.
 struct StepName {
   explicit StepName(std::string_view name);
@@ -21,7 +25,15 @@ struct StepName {
   std::string job;
   std::string step;  // The rest, with any kPythonsPrefix.
   bool is_alone = false;
+
+  // The name as its program gave it.
+  std::string given() const { return job + std::string(without_language(step)); }
+  std::string step_in_other_language() const;
 };
+
+// Who made an edit. Each process draws a number, which is none of these.
+enum class Program : std::uint64_t { kUnknown, kTheJob, kAnother };
+inline Program program_numbered(std::uint64_t drawn) { return Program{drawn | 4U}; }
 
 // The steps that one job has saved, and the arrays that they wrote.
 struct Ledger {
@@ -36,8 +48,25 @@ struct Ledger {
     std::uint64_t first_age = 0;
     // They are skipped only while it exists. A rename passes that on to the new name.
     bool is_needed = false;
-    TARN_FIELDS(array, follows, is_alias, age, first_age, is_needed)
+    struct Later {
+      static constexpr std::uint32_t kSinceFormat = 8;
+      ArrayId first{};          // That had the name just before the job first wrote under it.
+      Program left_by{};        // Who took the name from the array.
+      bool is_vouched = false;  // This job may write it, though it is unaccounted.
+      TARN_FIELDS(first, left_by, is_vouched)
+    } later;
+    TARN_FIELDS(array, follows, is_alias, age, first_age, is_needed, later)
+
+    // Whether the job has finished with the name. `exists` is said of the array.
+    bool is_given_up(bool exists) const {
+      return later.left_by == Program::kTheJob ||
+             (later.left_by == Program::kUnknown && !is_needed && !exists && array != kVacant);
+    }
   };
+  // Listed under a name that only steps which a restore has taken back wrote, or that an array lost
+  // while its step ran. No array that may hold other steps can come back under it, but one may be
+  // created, which is then `first`.
+  static constexpr ArrayId kVacant{UINT64_MAX};
 
   // With the job's age at each. That is 0 for those of earlier releases.
   std::map<std::string, std::uint64_t> steps;
@@ -49,7 +78,17 @@ struct Ledger {
   bool has_written = false;
   bool is_accepted_bare = false;  // It was accepted with no array left, and has not written since.
   bool is_blind = false;          // Release 0.4.0 saved some step, and kept no list of its results.
-  TARN_FIELDS(steps, stranded, arrays, suspicion, has_written, is_accepted_bare, is_blind)
+  struct Later {
+    static constexpr std::uint32_t kSinceFormat = 8;
+    // What each step that wrote nothing read, by name, unless `arrays` had it then.
+    std::map<std::string, std::map<std::string, ArrayId>> inputs;
+    std::set<ArrayId> parted;     // They hold steps that a restore has taken back.
+    std::uint64_t forgotten = 0;  // So many steps have left, and their ages aren't used again.
+    Program runner{};             // That saved the last step.
+    bool opens_first = false;     // Each step wrote some array that was open before it began.
+    TARN_FIELDS(inputs, parted, forgotten, runner, opens_first)
+  } later;
+  TARN_FIELDS(steps, stranded, arrays, suspicion, has_written, is_accepted_bare, is_blind, later)
 
   // Whether nothing shows which of its user's arrays hold its steps.
   bool may_rest_on_any() const { return is_blind || (is_accepted_bare && has_written); }
@@ -63,9 +102,16 @@ struct JobRecords {
   static constexpr std::uint32_t kSinceFormat = 7;
 
   Jobs jobs;
-  // Arrays that had a loss. They may hold steps that no ledger has, so no named step writes them.
+  // They may hold steps that no ledger has, after a loss or an import, so no named step writes
+  // them.
   std::set<ArrayId> unaccounted;
-  TARN_FIELDS(jobs, unaccounted)
+  struct Later {
+    static constexpr std::uint32_t kSinceFormat = 8;
+    std::set<ArrayId> stepped;         // They hold named steps, though no job may list them.
+    std::set<std::string> forgetters;  // The users who have ever forgotten a job.
+    TARN_FIELDS(stepped, forgetters)
+  } later;
+  TARN_FIELDS(jobs, unaccounted, later)
 
   void add(JobRecords part);
   // At least one, each of about so many bytes at most.
@@ -77,12 +123,18 @@ struct NamedStep {
   static constexpr std::uint32_t kSinceFormat = 7;
 
   std::string name;
-  std::uint64_t begun = 0;  // From AskStep. A settle since then has ruled it out.
+  std::uint64_t begun = 0;  // From AskStep. See rulings.hpp.
   // Those that it wrote in place, with their likely names. If it is idle, those that it could have.
   std::map<ArrayId, std::string> arrays;
   bool is_idle = false;
   std::set<ArrayId> continued;  // Those that it replaces by formulas of them.
-  TARN_FIELDS(name, begun, arrays, is_idle, continued)
+  struct Later {
+    static constexpr std::uint32_t kSinceFormat = 8;
+    std::set<ArrayId> read;    // If it is idle.
+    bool opens_first = false;  // One of those that it wrote was open before it began.
+    TARN_FIELDS(read, opens_first)
+  } later;
+  TARN_FIELDS(name, begun, arrays, is_idle, continued, later)
 };
 
 // The ledgers that come with a restore's arrays, and have those arrays' new IDs.
@@ -93,6 +145,13 @@ struct RestoredJobs {
   JobRecords brought;     // For jobs that have none. Any other becomes suspect, unless `is_aside`.
   bool is_aside = false;  // The arrays get other names.
   TARN_FIELDS(taken_back, brought, is_aside)
+};
+
+// What releases up to 0.5.0 knew of their arrays, besides the records of steps.
+struct Past {
+  std::map<ArrayId, std::vector<std::string>> names;  // That each had before, the oldest first.
+  std::map<ArrayId, ArrayId> successors;              // Of those that Python's steps replaced.
+  std::set<ArrayId> noted;  // They have a receipt of no recorded step, such as a restore's note.
 };
 
 // The word as a shell needs it.

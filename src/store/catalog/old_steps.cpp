@@ -14,7 +14,7 @@ constexpr std::string_view kMarksPrefix = "steps/";
 
 class OldSteps {
  public:
-  explicit OldSteps(const std::vector<const ArrayInfo*>& arrays) {
+  OldSteps(const std::vector<const ArrayInfo*>& arrays, const Past& past) : past_(past) {
     for (const ArrayInfo* array : arrays) by_name_[array->name] = by_id_[array->id] = array;
   }
 
@@ -25,26 +25,35 @@ class OldSteps {
     for (auto old = by_id_.begin();
          is_unlisted && old != by_id_.end() && is_from_before_runs(old->first); ++old)
       if (old->second->owner == user) step.wrote[old->first] = old->second->name;
+    const std::optional<ArrayId> mark = blocks::mark_in(step.wrote);
+    if (mark) marks_.insert(*mark);
     bool is_in_place = !is_unlisted || !step.wrote.empty();
+    bool is_at_home = true;
+    std::set<std::string> written_as;
     std::map<std::string, Ledger::Listed> arrays;
-    for (auto [id, then] : step.wrote) {
+    for (auto [written, then] : step.wrote) {
+      const ArrayId id =
+          mark && past_.successors.contains(written) ? past_.successors.at(written) : written;
       is_in_place &= by_id_.contains(id);
-      if (then == blocks::kStepMark) {
-        marks_.insert(id);
-        continue;
+      if (written == mark) continue;
+      const std::string now = by_id_.contains(id) ? by_id_.at(id)->name : "";
+      if (then.empty()) then = now;
+      is_at_home &= then == now;
+      if (!then.empty() && !is_hidden(then)) written_as.insert(then);
+      for (const std::string& one : names_of(id, then, now)) {
+        is_in_place &= !by_name_.contains(one) || by_name_.at(one)->id == id;
+        arrays[one] = {id, name.is_alone, one != then, 0, 0, one == now};
       }
-      if (then.empty() && by_id_.contains(id)) then = by_id_.at(id)->name;
-      is_in_place &= !by_name_.contains(then) || by_name_.at(then)->id == id;
-      if (!then.empty() && !is_hidden(then)) arrays[then] = {id, name.is_alone};
     }
-    if (!is_in_place) {
-      std::set<std::string>& names = ledger.stranded[name.step];
-      for (const auto& [then, listed] : arrays)
-        if (!step.is_idle) names.insert(then);
+    // A restore left a note on the marks of the steps that it undid.
+    if (!is_in_place || (mark && past_.noted.contains(*mark) && !is_at_home)) {
+      ledger.stranded[name.step] = step.is_idle ? std::set<std::string>{} : written_as;
       return;
     }
     if (is_lost && !step.is_idle) ledger.suspicion = Ledger::Suspicion::kLoss;
-    note(ledger, name, std::move(arrays), step.is_idle);
+    for (const auto& [one, listed] : arrays)
+      if (step.is_idle) ledger.later.inputs[name.step][one] = listed.array;
+    note(ledger, name, arrays, step.is_idle);
   }
 
   Jobs with_bare_marks(bool are_lost) && {
@@ -57,21 +66,48 @@ class OldSteps {
       if (ledger.steps.contains(name.step) || ledger.stranded.contains(name.step)) continue;
       ledger.is_blind = true;
       if (are_lost) ledger.suspicion = Ledger::Suspicion::kLoss;
-      note(ledger, name, {{text, {array->id}}}, true);
+      if (past_.noted.contains(array->id)) {
+        ledger.stranded[name.step] = {};
+      } else {
+        note(ledger, name, {{text, {array->id}}}, true);
+      }
     }
+    for (auto& [key, ledger] : jobs_) drop_written_inputs(ledger);
     return std::move(jobs_);
   }
 
  private:
+  // All that the array has had since it had the name `then`.
+  std::set<std::string> names_of(ArrayId array, const std::string& then,
+                                 const std::string& now) const {
+    std::set<std::string> names{then, now};
+    if (const auto former = past_.names.find(array); former != past_.names.end() && then != now) {
+      const std::vector<std::string>& all = former->second;
+      names.insert(std::find(all.rbegin(), all.rend(), then).base(), all.end());
+    }
+    std::erase_if(names, [&](const std::string& one) {
+      return one.empty() || is_hidden(one) || (is_reserved(one) && one != now);
+    });
+    return names;
+  }
+
   static void note(Ledger& ledger, const StepName& name,
-                   std::map<std::string, Ledger::Listed> arrays, bool are_stand_ins) {
+                   const std::map<std::string, Ledger::Listed>& arrays, bool are_stand_ins) {
     ledger.steps.emplace(name.step, 0);
     if (arrays.empty() || (are_stand_ins && ledger.has_written)) return;
     if (!are_stand_ins && !std::exchange(ledger.has_written, true)) ledger.arrays.clear();
-    for (const auto& [then, listed] : arrays)
-      (ledger.arrays[then] = listed).is_needed = !are_stand_ins;
+    for (const auto& [one, listed] : arrays)
+      (ledger.arrays[one] = listed).is_needed &= !are_stand_ins;
   }
 
+  static void drop_written_inputs(Ledger& ledger) {
+    if (!ledger.has_written) return;
+    for (auto& [step, inputs] : ledger.later.inputs)
+      std::erase_if(inputs, [&](const auto& input) { return ledger.arrays.contains(input.first); });
+    std::erase_if(ledger.later.inputs, [](const auto& step) { return step.second.empty(); });
+  }
+
+  const Past& past_;
   std::map<ArrayId, const ArrayInfo*> by_id_;
   std::map<std::string, const ArrayInfo*> by_name_;
   std::set<ArrayId> marks_;
@@ -88,7 +124,9 @@ JobRecords records_from(const State& state, blocks::ListNames::Reply found) {
     steps[name] = {std::move(step.wrote), step.is_idle};
   }
   if (has_had_loss) lost.insert("");
-  return {jobs_of_old_steps(steps, state.directory().all_arrays(), lost), std::move(found.holders)};
+  Past past = state.directory().past();
+  past.noted = std::move(found.holders);
+  return {jobs_of_old_steps(steps, state.directory().all_arrays(), past, lost), past.noted};
 }
 
 void log_parts(Replica& replica, const std::shared_ptr<std::vector<JobRecords>>& parts,
@@ -135,8 +173,8 @@ void read_records(Replica& replica, blocks::Router& router, const std::set<std::
 }  // namespace
 
 Jobs jobs_of_old_steps(const blocks::SavedNames& steps, const std::vector<const ArrayInfo*>& arrays,
-                       const std::set<std::string>& lost) {
-  OldSteps old(arrays);
+                       const Past& past, const std::set<std::string>& lost) {
+  OldSteps old(arrays, past);
   for (const auto& [key, step] : steps) {
     const auto [user, name] = blocks::user_and_name_in(key);
     if (!name.empty() && !is_token_under(blocks::kExtensionsPrefix, name))

@@ -9,7 +9,7 @@ namespace tarn::catalog {
 
 // `lost` are those of the steps that a loss may have harmed.
 Jobs jobs_of_old_steps(const blocks::SavedNames& steps, const std::vector<const ArrayInfo*>& arrays,
-                       const std::set<std::string>& lost = {});
+                       const Past& past, const std::set<std::string>& lost = {});
 
 // On the leader of a catalog whose ledgers are not ready: reads the groups' steps, and logs them.
 // `replica` and `router` outlive the work.

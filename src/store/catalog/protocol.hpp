@@ -108,7 +108,8 @@ struct NamesOf {
   using Reply = std::map<ArrayId, std::string>;
   static constexpr GroupId group = kCatalogGroup;
   std::set<ArrayId> arrays;
-  TARN_FIELDS(arrays)
+  bool only_with_steps = false;  // Named steps have written them, or their originals.
+  TARN_FIELDS(arrays, only_with_steps)
 };
 
 // Gives whether one of the caller's named steps is to be skipped. Linearizable. kInvalid if it can
@@ -125,7 +126,8 @@ struct AskStep {
   static constexpr GroupId group = kCatalogGroup;
   std::string name;
   bool will_prepare = false;  // It then waits for a Pause of kAll, as a SaveStep can't.
-  TARN_FIELDS(name, will_prepare)
+  std::set<ArrayId> open;     // The arrays that a C++ program has open, unless they are many.
+  TARN_FIELDS(name, will_prepare, open)
 };
 
 // The caller's jobs, or for the operator everybody's. Linearizable.
@@ -320,15 +322,21 @@ struct Publish {
     Premises premises;  // kConflict unless they hold.
     // A successor goes to the old array's owner, whatever their quota. Format 5 gave them a share.
     bool keeps_owners = false;
-    std::map<ArrayId, RangeSet> unused_successors;
+    std::map<ArrayId, RangeSet> old_successors;  // Only release 0.5.0 set these two.
     bool unused_flag = false;
-    TARN_FIELDS(premises, keeps_owners, unused_successors, unused_flag)
+    TARN_FIELDS(premises, keeps_owners, old_successors, unused_flag)
   };
   std::vector<Rename> renames;
   Replacing replacing;
   Terms terms;
   NamedStep step;  // If it has a name, it is saved too, with the faults of SaveStep.
-  TARN_FIELDS(renames, replacing, terms, step)
+  // The new names of those that named steps wrote before they were exported.
+  struct Foreign {
+    static constexpr std::uint32_t kSinceFormat = 8;
+    std::set<std::string> names;
+    TARN_FIELDS(names)
+  } foreign;
+  TARN_FIELDS(renames, replacing, terms, step, foreign)
 };
 
 // Decides a named step whose writes the groups have prepared, under the ID of this edit's call.
@@ -351,7 +359,13 @@ struct ChangeJob {
   std::string subject;
   bool is_prefix = false;   // Of the names of jobs.
   std::uint64_t token = 0;  // Drawn by the caller, for kSettle.
-  TARN_FIELDS(kind, subject, is_prefix, token)
+  struct Terms {
+    static constexpr std::uint32_t kSinceFormat = 8;
+    std::optional<std::string> user;  // Whose job it is. Only the operator may name another.
+    bool only_own_changes = false;    // A kAccept covers just those that the caller made.
+    TARN_FIELDS(user, only_own_changes)
+  } terms;
+  TARN_FIELDS(kind, subject, is_prefix, token, terms)
 };
 
 // Ends the doubt about an array and its coordinates. Only its owner, or the operator, may.
@@ -460,7 +474,12 @@ struct Change {
   CallId call;
   std::uint64_t oldest = 0;
   Edit edit;
-  TARN_FIELDS(call, oldest, edit)
+  struct Author {
+    static constexpr std::uint32_t kSinceFormat = 8;
+    std::uint64_t drawn = 0;  // The same in all of one program's edits.
+    TARN_FIELDS(drawn)
+  } author;
+  TARN_FIELDS(call, oldest, edit, author)
 };
 
 // Gives whether a Change was applied. If it was not, it never will be. kExpired.

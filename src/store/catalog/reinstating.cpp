@@ -66,7 +66,7 @@ Status Directory::reinstate(const Reinstate& edit, const Origin& origin) {
     insert(std::move(array), origin);
   }
   if (edit.parts.only_notes) return {};
-  ledgers_.restore(std::move(jobs), named, owners);
+  ledgers_.restore(std::move(jobs), named, owners, present());
   restoring_.jobs.by_keeper.erase(edit.jobs.keeper);
   count_change();
   return {};

@@ -78,6 +78,7 @@ void Replica::begin() {
     return propose_first(entry::Found{cache_.map(), {.has_ledgers = true}});
   entry::Begin first{scheduler_.random(), replication::epoch_of(tenure->term)};
   if (options_.adoption_ends_shares) first.adoption = {founding()};
+  first.rules.are_ledgers_strict = true;
   first.key_mark = {options_.key_mark};
   if (first.epoch == state_.epoch()) return propose_first(first);
   gather_maps([this, first, tenure = tenure_]() mutable {

@@ -227,7 +227,14 @@ struct Service::Parts {
         });
     serve_confirmed<NamesOf>(
         [this](const std::string& user, const NamesOf& asked, const Done<NamesOf::Reply>& done) {
-          done(replica.state().directory().names_of(asked.arrays, user));
+          const Directory& directory = replica.state().directory();
+          if (asked.only_with_steps)
+            if (Status ready = janitor.check_ledgers(); !ready.ok()) return done(ready);
+          NamesOf::Reply names = directory.names_of(asked.arrays, user);
+          std::erase_if(names, [&](const auto& item) {
+            return asked.only_with_steps && !directory.ledgers().holds_steps(item.first);
+          });
+          done(std::move(names));
         });
     serve_confirmed<List>(
         [this](const std::string& user, List list, const Done<List::Reply>& reply) {

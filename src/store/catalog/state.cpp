@@ -48,6 +48,7 @@ Outcome State::on(const entry::Found& found) {
 }
 
 Outcome State::on(const entry::Begin& begin) {
+  if (begin.rules.are_ledgers_strict) directory_.make_ledgers_strict();
   directory_.renumber(begin.salt);
   roster_.renumber(begin.salt);
   if (begin.adoption.founding != replication::FoundingId{} &&
@@ -104,8 +105,9 @@ Outcome State::on(const entry::Apply& apply) {
   if (amend != nullptr && amend->new_length > amend->length && must_take_stock() &&
       outcomes_.is_open(change.call))
     return {fault(Code::kBusy, "after a loss, no array can grow until every group has served")};
-  const Origin origin{apply.user, directory_.now_s(), apply.keeping.deleted_s,
-                      apply.rules.has_room_for_restores};
+  const Origin origin{
+      apply.user, directory_.now_s(), apply.keeping.deleted_s, apply.rules.has_room_for_restores,
+      change.author.drawn == 0 ? Program::kUnknown : program_numbered(change.author.drawn)};
   const std::optional<ArrayId> claimed = directory_.claimed_against(change.edit, origin);
   if (claimed && outcomes_.is_open(change.call))
     return {fault(Code::kBusy, "the array is being extended"), *claimed};
@@ -295,7 +297,7 @@ Outcome State::edit(const Undelete& undelete, const Origin& origin) {
 }
 
 Outcome State::edit(const SaveStep& save, const Origin& origin) {
-  return {directory_.save_step(save.step, origin.user)};
+  return {directory_.save_step(save.step, origin)};
 }
 
 Outcome State::edit(const ChangeJob& change, const Origin& origin) {
@@ -316,6 +318,7 @@ Outcome State::edit(const Share& share, const Origin& origin) {
   }
   const auto shared = directory_.share(share, origin);
   if (!shared.ok()) return {shared.status()};
+  directory_.note_sharing();
   const auto [array, before] = *shared;
   if (share.right < before) roster_.note_unsharing();
   return {.array = share.right <= before ? array : ArrayId{}};

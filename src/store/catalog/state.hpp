@@ -116,7 +116,12 @@ struct Begin {
   std::optional<ClusterMap> newest;  // In a new epoch, the newest map that any node has.
   Adoption adoption;
   KeyMark key_mark;
-  TARN_FIELDS(salt, epoch, newest, adoption, key_mark)
+  struct Rules {
+    static constexpr std::uint32_t kSinceFormat = 8;
+    bool are_ledgers_strict = false;
+    TARN_FIELDS(are_ledgers_strict)
+  } rules;
+  TARN_FIELDS(salt, epoch, newest, adoption, key_mark, rules)
 };
 
 // Says that a node has a map of this version. If that is ahead, the catalog has been put back.

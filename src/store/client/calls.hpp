@@ -39,6 +39,7 @@ class Calls {
   Leases& leases_;
   Background& background_;
   Sessions sessions_;
+  catalog::Change::Author author_;  // The session of the first edit.
 };
 
 }  // namespace tarn::store

@@ -21,7 +21,7 @@ int main(int, char** words) try {
 )
 SERVER = """
 import sys, numpy as np, tarn, xarray as xr
-from tarn import accept_job, copy, create_tag, forget_job, names, open_dataarray, remove, rename, save, settle, undelete
+from tarn import copy, create_tag, forget_job, names, open_dataarray, remove, rename, save, settle, undelete
 
 def replace(name, source, more=0): save(open_dataarray(source) + more, name, mode="w")
 def replace_loaded(name, source): save(open_dataarray(source).load() * 1, name, mode="w")

@@ -18,7 +18,10 @@ for fresh in "v = xr.ones_like(v)", "v = v.copy(data=np.ones(4096, int))", "v[:]
     if "tarn job forget" not in (error := run_job(cluster, 2)[2]):
         verdict(False, f"after `{fresh}`, the job was not refused: {error}")
     tarn(cluster, "job", "forget", "job")
+    if "--resume-steps" not in (error := run_job(cluster, 2)[2]):
+        verdict(False, f"after `{fresh}`, the export's note was lost: {error}")
+    tarn(cluster, "accept", "--resume-steps", "total")
     ran, _, error = run_job(cluster, 2)
     if ran != 2:
         verdict(False, f"after `{fresh}`, {ran} steps ran: {error}")
-verdict(True, "the job ran on other values only once it was forgotten")
+verdict(True, "the job ran on other values only once it was forgotten, and their owner had said so")

@@ -72,7 +72,7 @@ class Job:
     def tell(self, action: str) -> None:
         if self.kind == "lone":
             tarn("job", action, "--prefix", "lone-")
-        elif draw.random() < 0.5:
+        elif draw.random() < 0.5 or action == "accept":  # A program can't accept a restore.
             tarn("job", action, self.kind)
         else:
             self.check(call(f"{action}_job", self.kind) == "True", f"{action} found no job")

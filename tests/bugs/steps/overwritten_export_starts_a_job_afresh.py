@@ -1,4 +1,4 @@
-"""An export's values hold no steps, so a job that is forgotten runs on them, whatever they have become."""
+"""A job that is forgotten runs on an edited export of its array, once the owner says so."""
 
 from _job import run_job, tarn
 from _user_script import script
@@ -15,5 +15,10 @@ tarn(cluster, "rm", "total")
 tarn(cluster, "import", "total.nc", "--var", "total", "--as", "total")
 refused = run_job(cluster, 2)
 tarn(cluster, "job", "forget", "job")
+unasked = run_job(cluster, 2)
+tarn(cluster, "accept", "--resume-steps", "total")
 afresh = run_job(cluster, 2)
-verdict(refused[:2] == (0, 10) and afresh == (2, 12, ""), f"{refused}, and then {afresh}")
+verdict(
+    refused[:2] == unasked[:2] == (0, 10) and afresh == (2, 12, ""),
+    f"{refused}, {unasked}, and then {afresh}",
+)

@@ -44,8 +44,9 @@ python("tarn.remove('run1'); tarn.forget_job('state'); tarn.save(zeros, 'state')
 job("state", 3)
 if not CONTROL:
     print(must(TARN, "restore", "backups", "run1", env=cluster.env))
+    python("tarn.accept_job('state')")  # It covers no restore.
     if (seen := job("state", 4)) != "refused " * 4 + "3":
         verdict(False, f"before it was accepted, the present run gave {seen}")
-    python("tarn.accept_job('state')")
+    must(TARN, "job", "accept", "state", env=cluster.env)
 seen = job("state", 4)
 verdict(seen == "skipped skipped skipped ran 4", f"the present run resumed with: {seen}")

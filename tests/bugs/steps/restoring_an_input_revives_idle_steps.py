@@ -1,4 +1,4 @@
-"""Steps that wrote nothing are still skipped after an input of theirs is restored."""
+"""Steps that wrote nothing never run again after an input of theirs is restored, and are skipped once that is accepted."""
 
 import os
 
@@ -29,5 +29,8 @@ must(TARN, "backup", "backups", env=cluster.env)
 must(TARN, "rm", "limit", env=cluster.env)
 back = ["undelete"] if "CONTROL" in os.environ else ["restore", "backups"]
 must(TARN, *back, "limit", env=cluster.env)
+if "tarn job accept 'job'" not in (said := must(JOB, env=cluster.env)):
+    verdict(False, f"beside another input, the job gave {said}")
+must(TARN, "job", "accept", "job", env=cluster.env)
 again = must(JOB, env=cluster.env).strip()
 verdict(again == first, f"the finished job left {first}, and running it again left {again}")

@@ -10,10 +10,11 @@ tarn(old, "rm", "total")
 tarn(old, "undelete", "total")
 tarn(old, "backup", "backups")
 tarn(new, "restore", "backups")
+answers = [cluster.python(ASK).stdout.split() for cluster in (old, new)]
+tarn(old, "job", "accept", "job")
 if (control := old.python(ASK).stdout.split()) != ["5", "True"]:
     undecided(f"the control gave {control}")
-answer = new.python(ASK).stdout.split()
 verdict(
-    answer in (["5"], ["5", "True"]),
-    f"the total, and settle's answer for one of its five steps: {answer}",
+    all(answer in (["5"], ["5", "True"]) for answer in answers),
+    f"the total, and settle's answer for one of its five steps: {answers}",
 )
