@@ -9,6 +9,8 @@
 namespace tarn::cli {
 namespace {
 
+constexpr int kRenewalsInPause = 3;
+
 // Leaves out the jobs.
 Result<backup::Contents> read_catalog(StoreConnection& store) {
   auto arrays = store.ask<std::vector<catalog::ArrayInfo>>(&store::Client::list, std::string());
@@ -68,16 +70,25 @@ Result<Instant> try_instant(StoreConnection& store) {
 
 }  // namespace
 
-CatalogPause::CatalogPause(Crew& crew) : crew_(crew), token_(crew.loop().random() | 1) {
-  const catalog::Pause pause{.token = token_, .kind = catalog::Pause::Kind::kAll};
-  std::ignore = crew.store().ask<catalog::Pause::Reply>(&store::Client::pause, pause);
-  crew.repeat(catalog::Pause::kLongest / 3, lifetime_.guard([&crew, pause] {
-    crew.store().client().pause(pause, [](const auto&) {});
+CatalogPause::CatalogPause(Crew& crew, Duration unbroken)
+    : crew_(crew), unbroken_until_(crew.loop().now() + unbroken) {
+  std::ignore = crew.store().ask<catalog::Pause::Reply>(&store::Client::pause, next());
+  crew.repeat(catalog::Pause::kLongest / kRenewalsInPause, lifetime_.guard([this] {
+    crew_.store().client().pause(next(), [](const auto&) {});
   }));
 }
 
 CatalogPause::~CatalogPause() {
-  crew_.store().client().pause({token_}, [](const auto&) {});
+  for (const std::uint64_t token : tokens_)
+    crew_.store().client().pause({token}, [](const auto&) {});
+}
+
+// An edit waits only for the tokens that it found.
+catalog::Pause CatalogPause::next() {
+  if (tokens_.empty() || crew_.loop().now() >= unbroken_until_)
+    tokens_.push_back(crew_.loop().random() | 1);
+  if (tokens_.size() > kRenewalsInPause + 1) tokens_.pop_front();
+  return {.token = tokens_.back(), .kind = catalog::Pause::Kind::kAll};
 }
 
 Result<Instant> take_instant(Crew& crew) {
@@ -86,13 +97,22 @@ Result<Instant> take_instant(Crew& crew) {
                                 Code::kNoMajority};
   const Time deadline = crew.loop().now() + crew.patience();
   crew.store().client().mark_as_backup();
+  Duration unbroken{};
   for (int tries = 0;; ++tries) {
     std::optional<CatalogPause> pause;
-    if (tries >= kTriesBeforePausing) pause.emplace(crew);
+    if (tries >= kTriesBeforePausing) pause.emplace(crew, unbroken);
+    const Time began = crew.loop().now();
     Result<Instant> instant = try_instant(crew.store());
+    const Duration took = crew.loop().now() - began;
     // Steps that had begun to commit may have spoilt that.
     if (pause && instant.code() == Code::kConflict) instant = try_instant(crew.store());
-    if (std::ranges::count(kPassing, instant.code()) == 0 || crew.loop().now() > deadline)
+    // A try on a very large catalog outlasts any edit's usual wait, so it could never succeed.
+    const bool was_too_long = pause && instant.code() == Code::kConflict &&
+                              took > catalog::Pause::kLongest / kRenewalsInPause * 2;
+    const bool is_first_of_those = was_too_long && unbroken == Duration{};
+    if (was_too_long) unbroken = 3 * took;
+    if (std::ranges::count(kPassing, instant.code()) == 0 ||
+        (crew.loop().now() > deadline && !is_first_of_those))
       return instant;
     pause.reset();
     crew.store().connection().sleep(store::pause_after(tries));

@@ -1,6 +1,8 @@
 // The whole cluster at one instant.
 #pragma once
 
+#include <deque>
+
 #include "base/lifetime.hpp"
 #include "cli/backup/crew.hpp"
 
@@ -12,18 +14,21 @@ struct Instant {
   store::Snapshot snapshot;
 };
 
-// While it lives, edits of the catalog wait, each for a few seconds at most. That only helps a
-// backup get its turn, and nothing rests on it.
+// While it lives, edits of the catalog wait: all through `unbroken`, and then each for a few
+// seconds at most. That only helps a backup get its turn, and nothing rests on it.
 class CatalogPause {
  public:
-  explicit CatalogPause(Crew& crew);
+  explicit CatalogPause(Crew& crew, Duration unbroken = {});
   CatalogPause(const CatalogPause&) = delete;
   CatalogPause& operator=(const CatalogPause&) = delete;
   ~CatalogPause();
 
  private:
+  catalog::Pause next();
+
   Crew& crew_;
-  std::uint64_t token_;
+  Time unbroken_until_;
+  std::deque<std::uint64_t> tokens_;  // Of the pauses that may not have lapsed.
   Lifetime lifetime_;
 };
 

@@ -31,8 +31,12 @@ void Pauses::set(const Pause& pause, const std::string& user, const Directory& d
     if (!user.empty() && directory.find(array)->owner != user) allowed.kind = Pause::Kind::kBrief;
   }
   const bool is_kept = allowed.kind == Pause::Kind::kKept;
-  held_.insert(is_kept ? std::ranges::find_if(held_, is_same) : held_.end(),
-               {user, std::move(allowed), ++serials_});
+  const auto same = std::ranges::find_if(held_, is_same);
+  if (allowed.kind == Pause::Kind::kAll && same != held_.end()) {
+    same->serial = ++serials_;
+  } else {
+    held_.insert(is_kept ? same : held_.end(), {user, std::move(allowed), ++serials_});
+  }
   scheduler_.after(Pause::kLongest, [this, serial = serials_] {
     end([=](const Held& held) { return held.serial == serial; });
   });

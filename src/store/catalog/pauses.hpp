@@ -16,7 +16,7 @@ class Pauses {
   void set(const Pause& pause, const std::string& user, const Directory& directory);
   bool is_behind(const Pause& pause, const std::string& user) const;
   // Runs `then` once the pauses that hold back this edit now have ended. Later ones don't count, so
-  // no edit waits for longer than Pause::kLongest.
+  // no edit waits for longer than Pause::kLongest, unless the operator sends a kAll again.
   void await(const Edit& edit, const std::string& user, const Directory& directory, Task then);
 
  private:
