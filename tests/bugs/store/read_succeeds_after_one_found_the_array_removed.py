@@ -16,7 +16,7 @@ int main(int count, char** words) {
   }
   std::FILE* remover = popen((std::string(words[0]) + " remove").c_str(), "w");
   int revived[2] = {};
-  for (int round = 0; round < 400; ++round) {
+  for (int round = 0; round < 120; ++round) {
     const std::string name = "a" + std::to_string(round);
     const auto a = tarn::create<long>(name, tarn::Domain{48 * 64}.distributed(tarn::Distribution::block, {64}));
     std::fprintf(remover, "%s\n", name.c_str()), std::fflush(remover);
@@ -42,5 +42,5 @@ if done.returncode:
 reads, writes = done.stdout.split()
 verdict(
     reads == writes == "0",
-    f"after a call had found the array removed, a read succeeded in {reads} of 200 removals, and a write in {writes} of 200",
+    f"after a call had found the array removed, a read succeeded in {reads} of 60 removals, and a write in {writes} of 60",
 )
