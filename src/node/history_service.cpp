@@ -1,11 +1,15 @@
 #include "node/history_service.hpp"
 
+#include <unistd.h>
+
 #include <cmath>
 
 namespace tarn::node {
 namespace {
 
 constexpr std::size_t kMostTurns = 256;
+constexpr int kTriesToList = 20;
+constexpr Duration kBetweenTries = std::chrono::seconds(3);
 constexpr Duration kBetweenSignsOfLife = std::chrono::milliseconds(500);
 
 bool is_reasonable(const history::KeepRun& message) {
@@ -16,6 +20,7 @@ bool is_reasonable(const history::KeepRun& message) {
 }
 
 Status check_reader(const net::Caller& caller, const std::string& owner) {
+  if (caller.role == net::Caller::Role::kNode && caller.user.empty()) return {};
   if (caller.role == net::Caller::Role::kClient && (caller.user.empty() || caller.user == owner))
     return {};
   return fault(Code::kDenied, "only a run's own user and the operator may see it");
@@ -24,7 +29,10 @@ Status check_reader(const net::Caller& caller, const std::string& owner) {
 }  // namespace
 
 HistoryService::HistoryService(net::Transport& transport, os::Path folder)
-    : loop_(transport.scheduler()), archive_(std::move(folder)) {
+    : transport_(transport),
+      loop_(transport.scheduler()),
+      lacks_runs_(::access(folder.c_str(), F_OK) != 0),
+      archive_(std::move(folder)) {
   using history::AskAboutAbsence, history::GetRun, history::KeepRun, history::KeptRun,
       history::ListRuns;
   net::serve<KeepRun>(transport, std::bind_front(&HistoryService::keep, this));
@@ -53,7 +61,38 @@ void HistoryService::keep(const net::Caller& caller, history::KeepRun message, c
   if (Status may = check_reader(caller, caller.user); !may.ok()) return done(may);
   if (!is_reasonable(message)) return done(fault(Code::kLimit, "the run's record is too large"));
   running_[caller.client] = {caller.user, message.summary.id};
-  const history::KeptRun run{caller.user, std::move(message.summary), false, message.run};
+  store({caller.user, std::move(message.summary), false, message.run}, done);
+}
+
+void HistoryService::follow(NodeId self, const std::vector<NodeId>& catalog) {
+  const bool keeps_runs = std::ranges::count(catalog, self) > 0;
+  if (!std::exchange(lacks_runs_, !keeps_runs) || !keeps_runs) return;
+  for (const NodeId peer : catalog)
+    if (peer != self) fetch_from(peer, kTriesToList);
+}
+
+void HistoryService::fetch_from(NodeId peer, int tries_left) {
+  using Runs = history::ListRuns::Reply;
+  const history::ListRuns all{.most = UINT64_MAX};
+  net::call(transport_, {peer}, all, {}, [=, this](Result<Runs> theirs) {
+    if (theirs.ok()) return fetch_next(peer, std::make_shared<Runs>(std::move(*theirs)));
+    if (tries_left > 0) loop_.after(kBetweenTries, [=, this] { fetch_from(peer, tries_left - 1); });
+  });
+}
+
+// The archive keeps the later of two versions. A record that this peer can't give, another may.
+void HistoryService::fetch_next(NodeId peer,
+                                const std::shared_ptr<std::vector<history::KeptRun>>& wanted) {
+  if (wanted->empty()) return;
+  const history::GetRun request{wanted->back().user, wanted->back().summary.id};
+  wanted->pop_back();
+  net::call(transport_, {peer}, request, {}, [=, this](const Result<history::KeptRun>& run) {
+    if (run.ok()) return store(*run, [=, this](const auto&) { fetch_next(peer, wanted); });
+    if (run.code() != Code::kUnreachable) fetch_next(peer, wanted);
+  });
+}
+
+void HistoryService::store(const history::KeptRun& run, const Done<>& done) {
   in_turn<Nothing>(
       [this, run] {
         const Status status = archive_.keep(run);

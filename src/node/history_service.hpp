@@ -13,8 +13,14 @@ class HistoryService {
   HistoryService(net::Transport& transport, os::Path folder);
 
   void client_closed(const net::Caller& client) { running_.erase(client.client); }
+  // Fetches the records that the catalog's other nodes have, if this node has become one of them or
+  // has lost its own.
+  void follow(NodeId self, const std::vector<NodeId>& catalog);
 
  private:
+  void fetch_from(NodeId peer, int tries_left);
+  void fetch_next(NodeId peer, const std::shared_ptr<std::vector<history::KeptRun>>& wanted);
+  void store(const history::KeptRun& run, const Done<>& done);
   void keep(const net::Caller& caller, history::KeepRun message, const Done<>& done);
   // Off the loop and one at a time, so a slow disk holds one thread, and little memory.
   template <class Reply>
@@ -23,7 +29,9 @@ class HistoryService {
   void notice_stop();
   void watch_for_stops();
 
+  net::Transport& transport_;
   Scheduler& loop_;
+  bool lacks_runs_;
   RunArchive archive_;
   std::deque<Task> turns_;
   std::map<std::uint64_t, std::pair<std::string, std::uint64_t>> running_;  // By client.

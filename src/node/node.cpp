@@ -286,6 +286,7 @@ class Node {
     }
     if (options_.own_cores) cores_.keep_among(nodes, options_.id, cluster_.threads);
     transport_->set_nodes(std::move(nodes));
+    history_->follow(options_.id, map.catalog);
     check_keys();
     if (!supervisor_) return;
     supervisor_->keys_changed();
