@@ -210,6 +210,19 @@ class Profile(Station):
 ALL = [Profile(np.ones(2)), *map(Station, range(20_000))]
 def answer(): return ALL[0].heights.sum(), ALL[-1].heights
 """,
+    "objects that their classes make in their own ways": """
+import typing
+P = typing.ParamSpec("P")
+class Settings:
+    only = None
+    def __new__(cls):
+        cls.only = cls.only or super().__new__(cls)
+        return cls.only
+class Options(dict):
+    def __init__(self): self.__dict__ = self
+Settings().gain, OPTIONS = 9, Options()
+def answer(_: typing.Callable[P, int] = None): return OPTIONS.update(a=Settings().gain) or OPTIONS.a
+""",
     "a part of a package": """
 import xml.dom.minidom
 def answer(): return xml.dom.minidom.parseString("<a/>").firstChild.tagName

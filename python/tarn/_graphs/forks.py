@@ -21,6 +21,7 @@ import dask
 
 from tarn import _native
 from tarn._graphs.interpreter.libraries import loaded
+from tarn._graphs.interpreter.warming import suit_to_confinement
 
 C = ctypes.PyDLL(None)
 PR_SET_PDEATHSIG = CLOSE_ON_EXEC = 1
@@ -138,8 +139,9 @@ def confine(folder: str) -> None:
             for name in THREAD_SETTERS:
                 if hasattr(library, name):
                     library[name](1)
-    if "numba" in sys.modules:
+    for name in "multiprocessing.context", "numba.core.cpu_options":
+        if name in sys.modules:
+            suit_to_confinement(sys.modules[name])
+    if getattr(sys.modules.get("numba.np.ufunc.parallel"), "_is_initialized", False):
         sys.modules["numba"].set_num_threads(1)
-    else:
-        os.environ["NUMBA_NUM_THREADS"] = "1"
     dask.config.config["scheduler"] = "sync"

@@ -25,6 +25,7 @@ import numpy as np
 from tarn._graphs import forks, packing
 from tarn._graphs.interpreter import evidence, pickling
 from tarn._graphs.interpreter.chance import chance
+from tarn._graphs.interpreter.warming import suit_to_confinement
 from tarn._graphs.sampling import SETTING, Sample
 from tarn._graphs.sending import Sending
 from tarn._graphs.tasks import Task
@@ -75,11 +76,12 @@ def _difference(ours: Any, theirs: Any) -> str | None:
     return f"{str(theirs)[:80]} against {str(ours)[:80]}"
 
 
-def _draw_as_nodes_do(seed: int) -> None:
+def _do_as_nodes_do(seed: int) -> None:
     def surrounded(run_module: Callable[..., None]) -> Callable[..., None]:
         def wrapper(loader: Any, module: Any) -> None:
             with chance.importing(module):
                 run_module(loader, module)
+            suit_to_confinement(module)
 
         return wrapper
 
@@ -151,7 +153,7 @@ class Witness(contextlib.ExitStack):
 
     def _run(self, records: list[Record], folder: str) -> Differences:
         forks.confine(folder)
-        _draw_as_nodes_do(self._seed)
+        _do_as_nodes_do(self._seed)
         found: Differences = {}
         for number, own in itertools.groupby(records, lambda one: one.bundle):
             chance.seed(number)

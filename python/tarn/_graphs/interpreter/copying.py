@@ -1,6 +1,7 @@
 """Pickles what `pickle` would refuse, or would make less than it was. See remaking.py."""
 
 import abc
+import copyreg
 import ctypes
 import enum
 import functools
@@ -150,6 +151,20 @@ def _of_c_function(function: Any) -> Reduction:
     return operator.getitem, arguments, state, None, None, remaking.set_attributes
 
 
+def _as_it_is(value: Any, usual: Reduction) -> Reduction:
+    """Its class's own `__new__` doesn't run again, and attributes that are its items stay so."""
+    make, arguments, state, *items = (*usual, None, None, None)[:5]
+    makers = (vars(one).get("__new__") for one in type(value).__mro__)
+    if (
+        len(arguments) == 1
+        and next(k for k in makers if k and type(k) is not staticmethod) is object.__new__
+    ):
+        make = object.__new__
+    if space_of(value) is value:
+        return make, arguments, {"__dict__": value}, *items, remaking.set_attributes
+    return make, arguments, state, *items
+
+
 class Recipe:
     """Is unpickled as what its function gives, and only once in a pickle."""
 
@@ -234,6 +249,12 @@ class Copier(pickle.Pickler):
             if kind.__flags__ & HEAP_TYPE and kind.__basicsize__ <= Recipe.__basicsize__:
                 return object.__new__, (kind,), vars(value), None, None, remaking.update
             raise TypeError("it has only a name")
+        if (
+            reduction[0] is vars(copyreg)["__newobj__"]
+            and len(reduction) <= 5
+            and not self.is_importable(kind)
+        ):
+            return _as_it_is(value, reduction)
         return self._of_constant(value, reduction) or reduction
 
     def _of_function(self, function: types.FunctionType) -> Reduction:
@@ -314,6 +335,8 @@ class Copier(pickle.Pickler):
         if kind is typing.TypeVar and value.__module__ in self._travelling:
             facts = {k: getattr(value, f"__{k}__") for k in ("bound", "covariant", "contravariant")}
             return functools.partial(kind, **facts), (value.__name__, *value.__constraints__)
+        if kind in (typing.ParamSpec, typing.TypeVarTuple):
+            return kind, (value.__name__,)
         if kind is weakref.ref and value() is not None:
             return kind, (value(),)
         if kind in (weakref.WeakKeyDictionary, weakref.WeakValueDictionary):

@@ -38,7 +38,7 @@ def fill_function(made: types.FunctionType, state: Any) -> None:
 
 def set_attributes(made: object, state: dict[str, Any]) -> None:
     for name, value in state.items():
-        setattr(made, name, value)
+        object.__setattr__(made, name, value)
 
 
 def update(made: object, state: dict[str, Any]) -> None:

@@ -32,12 +32,12 @@ class Lessons(NamedTuple):
     only_for: object = None
 
 
-def _suit_to_confinement(module: Any) -> None:
+def suit_to_confinement(module: Any) -> None:
     if module.__name__ == "multiprocessing.context":
         # A ThreadPool and numba need these. Their own kind is a file that no task may make.
         module.BaseContext.Lock = lambda _: threading.Lock()
         module.BaseContext.RLock = lambda _: threading.RLock()
-    elif module.__name__ == "matplotlib":
+    elif module.__name__ == "matplotlib" and WORKERS_FOLDER:
         module.get_cachedir = (
             lambda: WORKERS_FOLDER
         )  # It fails unless it can keep its list of fonts.
@@ -94,7 +94,7 @@ class Imports:
                         run_module(loader, module)
                 finally:
                     self._depth -= 1
-                _suit_to_confinement(module)
+                suit_to_confinement(module)
             if is_repeatable:
                 self.noted.append(name)
                 self._usual = self._surroundings()
