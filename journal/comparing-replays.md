@@ -15,12 +15,28 @@ Tarn's own kernels repeat themselves, except the one that runs Dask's tasks.
 
 | what the function is shown | what is kept | what a replay must do |
 |---|---|---|
-| the result of a loop that writes nothing, an element or a box | a hash of the unrepeatable blocks that were read, taken at their homes | give those blocks the same hash at the same place |
+| an element, a box, or that a loop which writes nothing has passed, and its result | a hash of the unrepeatable blocks that were read, taken at their homes | give those blocks the same hash at the same place |
 | the result of a `reduce` with a built-in operator, a `collect`, `for_lines`, `for_tiles` or an `on` that also writes | a hash of the result, without padding | give the same result |
-| a writing reduction's result by the user's operator, or a serial loop's variables | a hash of the unrepeatable blocks that it read or wholly overwrote | as in the first row |
-| a body's error | only the blocks that were read, as the workspace is of no further use | agree with a second replay |
+| a writing loop's result that is a struct or comes of the user's operator, or a serial loop's variables | a hash of the unrepeatable blocks that it read or wholly overwrote | as in the first row |
+| a body's error, or an inner step that was dropped | only the blocks that were read, as the workspace is of no further use | agree with a second replay |
 
 If it doesn't, a lone loop runs again, an exclusive step throws `tarn::Error`, and any other step throws `Conflict`.
+
+A body may leave part of a struct unset, such as the end of a text. So a struct's bits are compared only if the loop has
+written an array of which no block can be hashed.
+
+## What a tester of the first form found
+
+An independent model tester found six mistakes within a quarter of an hour. Each is now a case in `tests/bugs/loops`.
+
+| case | mistake |
+|---|---|
+| `replayed_step_saves_values_that_fail_its_check` | A loop with no result was taken to show nothing. It shows that no body threw. |
+| `dropped_inner_steps_result_is_not_compared` | A result that was to be compared went with its dropped inner step. Each logged loop now notes its unrepeatable inputs. |
+| `checkpoint_makes_two_replays_agree` | The first of two replays took a checkpoint, from which the second began. |
+| `step_conflicts_over_noise_that_it_never_saw` | A convoy, or a dropped inner step, counted all the step's noise as seen. |
+| `result_with_a_short_text_conflicts_at_a_replay` | Unset bytes of a struct were compared. |
+| `bound_from_a_bit_field_no_longer_compiles` | Not of replays: `lower_to` took a reference. |
 
 ## Options that lost
 
@@ -38,5 +54,6 @@ These were weighed by reading, and not built.
 - A loop in the third row whose result rests only on writes to parts of blocks that it never read. Another program may
   change the rest of those blocks, so their hash proves nothing. Merging the replay's result would run the user's operator
   while the runner is locked, and perhaps on a thread that is saving. (`loops/replay_differs_under_an_own_operator`, expected to fail)
-- With clang, a result that is a struct with floating-point members or padding, in the second row.
+- With clang, a struct with floating-point members or padding is never compared by its bits.
+- By reading, two replays also agree if the loop runs in lots, which the second takes over from the first.
 - Printed text is not compared. The manual already says that a body may run more than once.

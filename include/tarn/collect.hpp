@@ -114,7 +114,8 @@ struct Collection {
                                   .value_size = sizeof(Value),
                                   .fold = fold,
                                   .merge = merge,
-                                  .add_answer = Plain<Item> ? add_answer : nullptr};
+                                  .add_answer = Plain<Item> ? add_answer : nullptr,
+                                  .answer_may_be_unset = has_struct<Item>()};
 };
 
 template <int Rank, class Body, class... Arguments>

@@ -76,10 +76,23 @@ class Element : detail::mixed_math::Operand {
   // count, and come after the increments. As for tarn::min, -0 is less than +0 and a NaN wins.
   // It fails if the value should be left, and the element's type can't hold it.
   template <class Bound = T>
+  requires std::is_scalar_v<Bound>
+  [[gnu::always_inline]] void lower_to(Bound value) && {
+    limit(detail::Write::Kind::kLower, as_bound<true>(+value));
+  }
+  template <class Bound = T>
+  requires std::is_scalar_v<Bound>
+  [[gnu::always_inline]] void raise_to(Bound value) && {
+    limit(detail::Write::Kind::kRaise, as_bound<false>(+value));
+  }
+  // For another element, or any object that converts to a number.
+  template <class Bound>
+  requires std::is_class_v<std::remove_cvref_t<Bound>>
   [[gnu::always_inline]] void lower_to(Bound&& value) && {
     limit(detail::Write::Kind::kLower, as_bound<true>(+std::forward<Bound>(value)));
   }
-  template <class Bound = T>
+  template <class Bound>
+  requires std::is_class_v<std::remove_cvref_t<Bound>>
   [[gnu::always_inline]] void raise_to(Bound&& value) && {
     limit(detail::Write::Kind::kRaise, as_bound<false>(+std::forward<Bound>(value)));
   }

@@ -112,14 +112,16 @@ template <class Body, class... Arguments>
 using ResultOf = decltype(value_of(std::declval<Body>(), std::declval<Arguments>()...));
 
 template <class Body, class... Arguments>
-inline constexpr Kernel kCallKernel{.add_answer = add_bits_of_packed<ResultOf<Body, Arguments...>>,
-                                    .call = call_packed<Body, Arguments...>,
-                                    .in_window = [] {
-                                      if constexpr (!TARN_ONE_VERSION && (Plain<Arguments> && ...))
-                                        return &InWindow<Body, Arguments...>::kCalls;
-                                      else
-                                        return nullptr;
-                                    }()};
+inline constexpr Kernel kCallKernel{
+    .add_answer = add_bits_of_packed<ResultOf<Body, Arguments...>>,
+    .answer_may_be_unset = has_struct<ResultOf<Body, Arguments...>>(),
+    .call = call_packed<Body, Arguments...>,
+    .in_window = [] {
+      if constexpr (!TARN_ONE_VERSION && (Plain<Arguments> && ...))
+        return &InWindow<Body, Arguments...>::kCalls;
+      else
+        return nullptr;
+    }()};
 
 template <class Result>
 Result unpack_result([[maybe_unused]] const std::byte* in) {

@@ -28,7 +28,7 @@ struct Outcome : ArrayEffects, ProcessEffects {
   bool needs_new_workers = false;
   bool has_spilled = false;
   bool is_as_before = false;  // For the caller: a replay has surely made the very same writes.
-  std::uint64_t answers = 0;  // Likewise: a hash of the results of a convoy's loops that write.
+  std::uint64_t answers = 0;  // Likewise: a hash of the results of a convoy that writes.
 
   // The caller checks these against the loop's size, and against what homes have been given.
   std::uint64_t iterations = 0;   // That have ended, here or in an earlier try.

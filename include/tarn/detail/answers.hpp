@@ -31,6 +31,21 @@ void add_bits_of(const T& value, std::vector<std::byte>& bits) {
   }
 }
 
+// Whether it holds a struct, some of whose members a body may have left unset.
+template <class T>
+constexpr bool has_struct() {
+  if constexpr (Sequence<T> || kIs<T, std::optional>) {
+    return has_struct<typename T::value_type>();
+  } else if constexpr (Product<T>) {
+    return []<std::size_t... I>(std::index_sequence<I...>) {
+      return (has_struct<std::remove_const_t<std::tuple_element_t<I, T>>>() || ...);
+    }
+    (std::make_index_sequence<std::tuple_size_v<T>>{});
+  } else {
+    return std::is_class_v<T>;
+  }
+}
+
 template <class Result>
 void add_bits_of_packed(const std::vector<std::byte>& result, std::vector<std::byte>& bits) {
   if constexpr (!std::is_void_v<Result>) {

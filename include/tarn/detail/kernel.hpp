@@ -107,6 +107,7 @@ struct Kernel {
 
   // Appends the bits of the answer in a whole loop's partial result, or in a call's. May be null.
   void (*add_answer)(const std::vector<std::byte>& result, std::vector<std::byte>& bits) = nullptr;
+  bool answer_may_be_unset = false;  // In part.
 
   // For `on`. It ends by packing its result into result_space().
   void (*call)(const std::byte* packed) = nullptr;

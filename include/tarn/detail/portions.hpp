@@ -143,6 +143,7 @@ template <int Rank, class State>
 inline constexpr Kernel kCollectingPortionsKernel = [] {
   Kernel kernel = kPortionsKernel<Rank, State, typename State::Value>;
   kernel.add_answer = Plain<typename State::Item> ? State::add_answer : nullptr;
+  kernel.answer_may_be_unset = has_struct<typename State::Item>();
   kernel.value_size = sizeof(typename State::Value);
   kernel.fold = State::fold;
   kernel.merge = State::merge;

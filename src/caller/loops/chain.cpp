@@ -207,16 +207,17 @@ void Chain::cover_new_arrays(const Step& step) {
 
 Savepoint Chain::savepoint(const Step& step) {
   const Lock lock = runner_.lock_to_drop();
-  return step.log.savepoint();
+  Savepoint savepoint = step.log.savepoint();
+  savepoint.unrepeatable = step.unrepeatable;
+  return savepoint;
 }
 
 bool Chain::roll_back(Step& step, Savepoint savepoint) {
   const Lock lock = runner_.lock_to_drop();
   if (step.log.size() == savepoint.operations) return false;
+  step.unrepeatable = std::move(savepoint.unrepeatable);
+  step.sightings.roll_back(savepoint.operations, step.unrepeatable);
   step.log.roll_back(std::move(savepoint));
-  blocks::BlockSets inputs = step.log.effects().read;
-  worker::add_to(inputs, step.log.effects().overwritten);
-  step.sightings.roll_back(step.log.size(), step.unrepeatable_in(std::move(inputs)));
   runner_.drop_workspace();
   return true;
 }

@@ -44,6 +44,8 @@ worker::Outcome join_convoy(const Operation& convoy, std::vector<worker::Outcome
   worker::Outcome all;
   Uses earlier;
   bool is_cut_short = false;
+  const bool has_written = std::ranges::any_of(
+      outcomes, [](const worker::Outcome& outcome) { return !outcome.groups_written.empty(); });
   std::uint64_t answers = 0;
   for (std::size_t k = 0; k < outcomes.size(); ++k) {
     Uses uses = Uses::in(outcomes[k]);
@@ -52,7 +54,7 @@ worker::Outcome join_convoy(const Operation& convoy, std::vector<worker::Outcome
       all.failure = {.cause = "it depends on a loop that ran beside it"};
     earlier.add(uses);
     if (is_whole && !convoy.is_replay) loops[k].conclude(outcomes[k]);
-    if (is_whole && !outcomes[k].groups_written.empty())
+    if (is_whole && has_written)
       answers = 31 * answers + loops[k].hash_answer(outcomes[k]).value_or(0);
     is_cut_short |= outcomes[k].is_cut_short;
     outcomes[k].partials.clear();

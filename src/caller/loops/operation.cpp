@@ -15,15 +15,29 @@ bool Operation::may_differ() const {
          !std::holds_alternative<Sums>(kind);
 }
 
-bool Operation::shows(const worker::Outcome& outcome) const {
+bool Operation::gives_result(const worker::Outcome& outcome) const {
   if (const auto* convoy = std::get_if<Convoy>(&kind))
     return std::ranges::any_of(convoy->loops, &Operation::has_result);
   return has_result || (!outcome.partials.empty() && !outcome.partials.front().bytes.empty());
 }
 
+bool Operation::has_sure_answer() const {
+  if (const auto* convoy = std::get_if<Convoy>(&kind))
+    return std::ranges::all_of(convoy->loops, [](const Operation& loop) {
+      return !loop.has_result || loop.has_sure_answer();
+    });
+  return answering != nullptr && !answering->answer_may_be_unset;
+}
+
 std::optional<std::uint64_t> Operation::hash_answer(const worker::Outcome& outcome) const {
   if (std::holds_alternative<Convoy>(kind)) return outcome.answers;
-  if (answering == nullptr || !shows(outcome)) return std::nullopt;
+  if (answering == nullptr || !gives_result(outcome)) return std::nullopt;
+  // Bits that may be unset are compared only where no digest of blocks can take their place.
+  const auto has_digest = [&](ArrayId array) {
+    return outcome.read.contains(array) || outcome.overwritten.contains(array);
+  };
+  if (!has_sure_answer() && std::ranges::all_of(outcome.arrays_written, has_digest))
+    return std::nullopt;
   worker::Outcome merged{.partials = outcome.partials};
   if (merged.partials.size() > 1)
     worker::merge_partials(*answering, job.packed, worker::Merge::kToOne, merged);

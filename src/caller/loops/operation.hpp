@@ -82,8 +82,9 @@ struct Operation {
   }
   // Whether it may write other values in a replay that gives it the same ones to read.
   bool may_differ() const;
-  // Whether the program learns something from it.
-  bool shows(const worker::Outcome& outcome) const;
+  bool gives_result(const worker::Outcome& outcome) const;
+  // Whether hash_answer() covers all its results.
+  bool has_sure_answer() const;
   // For `answer`. Nothing if it has none that can be compared.
   std::optional<std::uint64_t> hash_answer(const worker::Outcome& outcome) const;
   // About how much of the caller's memory it takes.

@@ -306,21 +306,26 @@ std::optional<Outcome> Runner::compare(Lock& lock, Step& step, WorkerGroup& work
     needs_second |= !seen.digest;
     all[k].digest = digest;
   }
-  return needs_second ? std::optional(Outcome{}) : std::nullopt;
+  if (!needs_second) return std::nullopt;
+  give_up_resuming();  // As for checkpoints.
+  return Outcome{};
 }
 
 // An exclusive step never conflicts.
 Status Runner::other_values() const {
   return fault(footing_.is_exclusive() ? Code::kExpired : Code::kConflict,
                "the step's loops had to run again, and one gave other values than the step had "
-               "seen, as a body that reads a clock does. Nothing was written. Run the step again. "
+               "seen, as a body does that reads a clock or leaves part of its result unset. "
+               "Nothing was written. Run the step again. "
                "Loops run again after a fault, a conflict or a caught error, or if an array or "
                "temporary is opened or made after the step's first loop");
 }
 
 Outcome Runner::checkpoint(Lock& lock, Step& step, WorkerGroup& workspace, std::size_t operations,
                            Duration stake) {
-  if (steps_.all.size() != 1 || trying_ > 0 || !step.log.is_beyond_checkpoint(operations))
+  // Two replays that must agree would, if the second began where the first had got to.
+  if (steps_.all.size() != 1 || trying_ > 0 || step.sightings.lacks_digest() ||
+      !step.log.is_beyond_checkpoint(operations))
     return {};
   const std::size_t size = step.log.size();
   const worker::ArrayEffects effects = step.log.effects();  // It may be rolled back meanwhile.

@@ -30,16 +30,25 @@ void Sightings::note_written(const std::set<ArrayId>& arrays) {
   for (const ArrayId array : arrays) seen_.erase(array);
 }
 
-void Sightings::roll_back(std::size_t position, blocks::BlockSets inputs) {
+void Sightings::note_inputs(std::size_t position, blocks::BlockSets blocks) {
+  if (!blocks.empty()) inputs_.push_back({position, std::move(blocks)});
+}
+
+bool Sightings::lacks_digest() const { return !all_.empty() && !all_.back().digest; }
+
+void Sightings::roll_back(std::size_t position, const std::set<ArrayId>& unrepeatable) {
   seen_.clear();
-  const std::size_t kept = first_from(position + 1);
-  if (kept == all_.size()) return;
-  all_.resize(kept);
-  add({position, std::move(inputs)});
+  Sighting joined{position};
+  for (std::vector<Sighting>* list : {&all_, &inputs_})
+    for (; !list->empty() && list->back().position > position; list->pop_back())
+      worker::add_to(joined.blocks, list->back().blocks);
+  std::erase_if(joined.blocks,
+                [&](const auto& entry) { return !unrepeatable.contains(entry.first); });
+  add(std::move(joined));
 }
 
 void Sightings::forget_errors() {
-  while (!all_.empty() && !all_.back().digest) all_.pop_back();
+  while (lacks_digest()) all_.pop_back();
 }
 
 }  // namespace tarn::loops

@@ -31,13 +31,20 @@ class Sightings {
   void add(Sighting sighting);
   void note_written(const std::set<ArrayId>& arrays);
 
-  // The operations beyond this position are gone. What they showed may have come of the `inputs`.
-  void roll_back(std::size_t position, blocks::BlockSets inputs);
+  // What the operation before this position has read of such arrays.
+  void note_inputs(std::size_t position, blocks::BlockSets blocks);
+  // Whether one awaits the first of its two replays.
+  bool lacks_digest() const;
+
+  // The operations beyond this position are gone, but the function has seen what they made of
+  // these arrays.
+  void roll_back(std::size_t position, const std::set<ArrayId>& unrepeatable);
   // The latest errors have been hidden from the function.
   void forget_errors();
 
  private:
   std::vector<Sighting> all_;
+  std::vector<Sighting> inputs_;
   blocks::BlockSets seen_;
 };
 

@@ -132,13 +132,13 @@ blocks::BlockSets Step::unrepeatable_in(blocks::BlockSets blocks) const {
   return blocks;
 }
 
-// Of the blocks that it has written, only those that it has read or wholly overwritten can be
-// compared, as another program may change the rest. But it is replayed, and so gives its result
-// again.
+// One that writes nothing is not replayed, and has shown at least that no body threw. Any other
+// gives its result again. Of the blocks that it has written, only those that it has read or wholly
+// overwritten can be compared, as another program may change the rest.
 blocks::BlockSets Step::shown_by(const Operation& operation, const worker::Outcome& outcome) const {
-  const bool has_written = !outcome.groups_written.empty();
   const bool is_serial = outcome.thread || !outcome.statics.empty();
-  if (!is_serial && (!operation.shows(outcome) || (has_written && operation.answering != nullptr)))
+  if (!is_serial && !outcome.groups_written.empty() &&
+      (!operation.gives_result(outcome) || operation.has_sure_answer()))
     return {};
   blocks::BlockSets shown = sightings.unseen(unrepeatable_in(outcome.read));
   const bool has_new_values = may_differ(operation, outcome);
@@ -153,6 +153,7 @@ blocks::BlockSets Step::shown_by(const Operation& operation, const worker::Outco
 void Step::append(Operation operation, const worker::Outcome& outcome, Duration spent,
                   Sighting shown) {
   if (!outcome.groups_written.empty() && may_differ(operation, outcome)) {
+    sightings.note_inputs(log.size() + 1, unrepeatable_in(outcome.read));
     operation.answer = operation.hash_answer(outcome);
     unrepeatable.insert(outcome.arrays_written.begin(), outcome.arrays_written.end());
   }

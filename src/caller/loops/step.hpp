@@ -15,7 +15,8 @@ struct Savepoint {
   std::size_t operations = 0;
   std::size_t kept_bytes = 0;
   Duration spent{};
-  worker::ArrayEffects written;  // StepLog::effects(), without the reads.
+  worker::ArrayEffects written;    // StepLog::effects(), without the reads.
+  std::set<ArrayId> unrepeatable;  // As in Step.
 };
 
 // The operations that have written, and what the step has read and written in all.
