@@ -1,53 +1,42 @@
-"""A killed job's half-made result shows in `tarn user list`, and gives way to the rerun."""
+"""A job's half-made result shows in `tarn user list`. It holds its room while the job lives, and gives way to the rerun of a killed one."""
 
 import re
 import signal
-import time
 
-from rig import SCRATCH, Cluster, undecided, verdict
+from _lab import said, until
+from rig import SCRATCH, TARN, Cluster, must, undecided, verdict
 
 JOB = """
-import sys, tarn
-
-user = sys.argv[1]
-if not tarn.names(f"{user}/"):
-    tarn.create(f"{user}/tas", (365, 90, 180), "float32", dims=("time", "lat", "lon"))[:, 0, 0] = 1
-
+import sys, time, tarn
+seconds = int(sys.argv[1])
 def night():
-    smooth = tarn.open_dataarray(f"{user}/tas").rolling(time=300, min_periods=1).mean()
-    print("saving", flush=True)
-    tarn.save(smooth, f"{user}/smooth", mode="w")
-
+    tas = tarn.open_dataarray("tas", chunks=-1)
+    slow = tas.data.map_blocks(lambda block: (time.sleep(seconds), block + 1)[1], meta=tas.data._meta)
+    tarn.save(tas.copy(data=slow), "smooth", mode="w")
 tarn.step(night, name="night/2027-01-08")
 """
 cluster = Cluster()
-keys = {user: {"TARN_CLUSTER": str(SCRATCH / user / "cluster.toml")} for user in ("ann", "bob")}
-for user in keys:
-    if (
-        cluster.tarn("user", "key", user, "--to", SCRATCH / user).returncode
-        or cluster.tarn("user", "quota", user, "100M").returncode
-    ):
-        undecided("the users could not be made")
-control = cluster.run("/usr/bin/python3", "-c", JOB, "bob", env=keys["bob"])
-if control.returncode:
-    undecided(f"the control failed: {control.stderr[-300:]}")
+ann = {"TARN_CLUSTER": str(SCRATCH / "ann/cluster.toml")}
+must(TARN, "user", "key", "ann", "--to", SCRATCH / "ann", env=cluster.env)
+must(TARN, "user", "quota", "ann", "10M", env=cluster.env)
+CREATE = "import tarn; tarn.create({!r}, (4 << 17,), dims=('x',))"
+must("/usr/bin/python3", "-c", CREATE.format("tas"), env=cluster.env | ann)
 
 
 def unfinished():
-    return bool(re.search(r"^ann .* 100.0 MiB +[1-9]", cluster.tarn("user", "list").stdout, re.M))
+    return bool(re.search(r"10\.0 MiB +4\.0 MiB", cluster.tarn("user", "list").stdout))
 
 
-first = cluster.start("/usr/bin/python3", "-c", JOB, "ann", env=keys["ann"])
-first.stdout.readline()
-deadline = time.monotonic() + 60
-while not unfinished() and time.monotonic() < deadline:
-    time.sleep(0.02)
+first = cluster.start("/usr/bin/python3", "-c", JOB, 300, env=ann)
+is_shown = until(unfinished, 60)
+if first.poll() is not None:
+    undecided(f"the job ended before it was killed: {first.stderr.read()[-300:]}")
+beside = cluster.python(CREATE.format("other"), env=ann)
+is_kept = "quota" in beside.stderr and unfinished()
 first.send_signal(signal.SIGTERM)
-if first.wait() == 0:
-    undecided("the job ended before it was killed")
-held = unfinished()
-again = cluster.run("/usr/bin/python3", "-c", JOB, "ann", env=keys["ann"])
+first.wait()
+again = cluster.run("/usr/bin/python3", "-c", JOB, 0, env=ann)
 verdict(
-    held and again.returncode == 0 and not unfinished(),
-    f"the list showed it: {held}. The rerun exited {again.returncode}: {again.stderr[-300:]}",
+    is_shown and is_kept and again.returncode == 0 and not unfinished(),
+    f"it was shown: {is_shown}, and kept for its job: {is_kept}. The rerun: {said(again)}",
 )
