@@ -75,6 +75,8 @@ def test_every_script_of_tests_is_run(checkout: Checkout) -> None:
     words = {Path(word).resolve() for test in tests for word in test.get("command", [])}
     scripts = [*REPOSITORY.glob("tests/**/test_*.py"), *REPOSITORY.glob("tests/bugs/*/**/[!_]*.py")]
     assert len(scripts) > 900
+    assert "tests/bugs/newest " in (REPOSITORY / "run").read_text()  # For `./run test-newest`.
+    words |= {case.resolve() for case in REPOSITORY.glob("tests/bugs/newest/*.py")}
     assert [script for script in scripts if script.resolve() not in words] == []
 
 
