@@ -27,7 +27,8 @@ written an array of which no block can be hashed.
 
 ## What a tester of the first form found
 
-An independent model tester found six mistakes within a quarter of an hour. Each is now a case in `tests/bugs/loops`.
+An independent model tester found eight mistakes within half an hour. Seven are now cases in `tests/bugs/loops`. The eighth was that a plain
+`for` over such an array no longer read ahead, and took 2.5 to 8 times as long. It does again, through blocks that the step has read or overwritten.
 
 | case | mistake |
 |---|---|
@@ -36,6 +37,7 @@ An independent model tester found six mistakes within a quarter of an hour. Each
 | `checkpoint_makes_two_replays_agree` | The first of two replays took a checkpoint, from which the second began. |
 | `step_conflicts_over_noise_that_it_never_saw` | A convoy, or a dropped inner step, counted all the step's noise as seen. |
 | `result_with_a_short_text_conflicts_at_a_replay` | Unset bytes of a struct were compared. |
+| `mean_under_another_rounding_mode_conflicts_at_a_replay` | An answer was worked out in whatever mode the thread then had. |
 | `bound_from_a_bit_field_no_longer_compiles` | Not of replays: `lower_to` took a reference. |
 
 ## Options that lost

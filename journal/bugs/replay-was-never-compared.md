@@ -7,4 +7,4 @@
 - **Tests:** `loops/replayed_step_saves_a_total_of_other_values` and `replay_differs_from_what_the_step_saw`.
 - **Cost:** a hash of the blocks and one round trip, whenever a step looks at what an impure body has written in it.
 
-A tester of the fix found [three more ways, and three regressions](../comparing-replays.md#what-a-tester-of-the-first-form-found).
+A tester of the fix found [three more ways, and five regressions](../comparing-replays.md#what-a-tester-of-the-first-form-found).

@@ -5,4 +5,4 @@
 - **Cause:** the step asked the cluster only by reading one element that the workers had in memory, and only if it held an array.
 - **Fix:** with no array it asks the nodes each second whether it is cancelled. A loop that first reads a block of a copy has the store check the right to that array, as a worker's fetch would.
 - **Tests:** `loops/cancel_misses_a_resident_step_without_arrays` and `users/resident_step_reads_on_after_its_share_ends`.
-- **Cost:** one round trip for each resident loop that reads a block for the first time.
+- **Cost:** one round trip for each resident loop or element read that reaches a block for the first time. A tester saw a plain `for` over small blocks take 2.7 times as long, on a busy machine.

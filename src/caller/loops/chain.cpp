@@ -232,6 +232,16 @@ bool Chain::has_read_unsaved(const Step& step) {
   return step.has_read_unsaved();
 }
 
+bool Chain::has_read_or_overwritten(const Step& step, ArrayId array, BlockNumber block) {
+  const Lock lock = runner_.lock_to_drop();
+  const worker::ArrayEffects& effects = step.log.effects();
+  return std::ranges::any_of(std::array{&effects.read, &effects.overwritten},
+                             [&](const auto* sets) {
+                               const auto found = sets->find(array);
+                               return found != sets->end() && found->second.contains(block);
+                             });
+}
+
 void Chain::restore_dependencies(Step& step, blocks::BlockSets earlier) {
   const Lock lock = runner_.lock_to_drop();
   step.log.set_reads(std::move(earlier));

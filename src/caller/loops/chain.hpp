@@ -42,6 +42,7 @@ class Chain {
   blocks::BlockSets dependencies(const Step& step);
   void restore_dependencies(Step& step, blocks::BlockSets earlier);
   bool has_read_unsaved(const Step& step);
+  bool has_read_or_overwritten(const Step& step, ArrayId array, BlockNumber block);
 
   // Its later operations and its save fail with this.
   void doom(Step& step, const Status& cause);

@@ -68,28 +68,31 @@ Status OpenStep::fetch(const KnownArray& array, layout::Place place) {
     const auto found = cache_.find({id, block});
     return found != cache_.end() && !found->second.only_offset;
   };
-  const bool may_read_ahead = !step_.unrepeatable.contains(id);
   const bool scanning = is_whole(place.block - 1) && is_whole(place.block - 2);
   const bool alone =
       !scanning && !cache_.contains({id, place.block}) && array.shape.bytes() > kSmallBlockBytes;
   const std::size_t wanted =
-      scanning && may_read_ahead
-          ? std::clamp<std::size_t>(kReadAheadBytes / array.shape.bytes(), 1, 64)
-          : 1;
+      scanning ? std::clamp<std::size_t>(kReadAheadBytes / array.shape.bytes(), 1, 64) : 1;
+  // What comes of such an array counts as read at once, so only blocks that can't conflict follow.
+  const bool is_unrepeatable = step_.unrepeatable.contains(id);
   Boxes boxes;
   for (BlockNumber block = place.block;
-       block < std::min(place.block + wanted, array.layout.block_count()); ++block)
+       block < std::min(place.block + wanted, array.layout.block_count()); ++block) {
+    if (is_unrepeatable && block > place.block && !chain_.has_read_or_overwritten(step_, id, block))
+      break;
     boxes.push_back(worker::BlockBox::whole(array, block));
+  }
   if (alone) boxes = {{place.block, boxes.front().lattice().at(place.offset), {1, 1, 1, 1}}};
   const auto keep = [&](const worker::BlockBox& box, Bytes contents) {
     Cached& cached = cache_[{id, box.block}];
     cached_bytes_ += contents.size() - cached.values.size();
     cached = {Buffer::copy_of(contents), alone ? std::optional(place.offset) : std::nullopt};
   };
-  if (!may_read_ahead) {
-    const Status status = chain_.read(step_, array.spec.slot, boxes, keep);
-    status.ok() ? void(cache_.at({id, place.block}).is_read = true) : forget_reads();
-    return status;
+  if (is_unrepeatable) {
+    if (Status status = chain_.read(step_, array.spec.slot, boxes, keep); !status.ok())
+      return forget_reads(), status;
+    for (const worker::BlockBox& box : boxes) cache_.at({id, box.block}).is_read = true;
+    return {};
   }
   const Result<std::uint64_t> snapshot = chain_.read_ahead(step_, array.spec.slot, boxes, keep);
   if (!snapshot.ok()) return snapshot.status();

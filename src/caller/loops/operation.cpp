@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include "base/exact/own_arithmetic.hpp"
 #include "tarn/error.hpp"
 #include "worker/partials.hpp"
 #include "worker/protocol/writes.hpp"
@@ -38,6 +39,7 @@ std::optional<std::uint64_t> Operation::hash_answer(const worker::Outcome& outco
   };
   if (!has_sure_answer() && std::ranges::all_of(outcome.arrays_written, has_digest))
     return std::nullopt;
+  const exact::OwnArithmetic own_arithmetic;  // The thread may round otherwise by the replay.
   worker::Outcome merged{.partials = outcome.partials};
   if (merged.partials.size() > 1)
     worker::merge_partials(*answering, job.packed, worker::Merge::kToOne, merged);
