@@ -8,5 +8,5 @@
   A copy that became whole between two parts could do the same.
 - **Fix:** one round is enough only if every part saw the group's index applied. Otherwise the next round must give the same indices, and all its parts begin after them.
 - **Tests:** that case, and the simulator. Half of its runs observe one or two arrays at a time, and a drill delays a resolution by a cut link or a change of leader.
-  `planted/part-speaks-for-later-entries.patch` takes the fix out.
+  `planted/part-speaks-for-later-entries.patch` takes the fix out, and 4 of the first 400 seeds then failed.
 - **Cost:** a second round, if a group changes between two parts.

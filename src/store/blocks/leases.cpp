@@ -168,6 +168,7 @@ void Leases::adopt(const Lent& lent) {
     }
   }
   std::vector<SnapshotLease> all;
+  all.reserve(by_number.size());
   for (auto& [number, snapshot] : by_number) all.push_back(std::move(snapshot));
   known->news = renew(lent.reader, lent.sequence, std::move(all));
   known->silence_before = lent.silence;
