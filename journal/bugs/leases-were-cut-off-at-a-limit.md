@@ -11,7 +11,7 @@
 - **The same mistake elsewhere:**
   - A node ignored new holders beyond 262,144. They now count toward their user's room.
   - A user's renewal that named over 65,536 arrays was refused whole, with its locks and transactions, and the client ignored that. Now only the snapshots beyond the limit are refused, and the program says so.
-  - Every other limit in the store and in backups was read. Each refuses with an error, empties a cache, or errs on the safe side, as coarse claims and expired sessions do. The exceptions are
+  - The other named limits in the store and in backups were read, but for the ledgers'. Each refuses with an error, empties a cache, or errs on the safe side, as coarse claims and expired sessions do. The exceptions are
     the 40,960 deleted arrays, which the manual states, and a user's 257th pause of the catalog, which is only advice.
 - **Tests:** those cases, `blocks.Leases` and `store.Rights.SnapshotsOfTooManyArrays...`.
 - **Cost:** `Renew` changed. So did the leases that a node logs for silent programs, and those of earlier releases are ignored, as their programs can't connect. A backup of arrays whose IDs
