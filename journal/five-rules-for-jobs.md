@@ -43,6 +43,7 @@ would then stop a job whose input is delivered anew each night. What a *writing*
 
 Format 7 kept a token for each settled name, and at the 8,193rd it ruled out all of its user's running steps. Forgetting and restoring jobs would have filled that table too. Now each user has a
 list of the last 16,384 rulings, and a step is bound by those after the one that it noted as it began. A ruling may cover a name, a job or a prefix.
+A program may also be between steps during a restore. So the one that saved a job's last step can save nothing until the first undone step has been saved again.
 
 ## What can't be told
 
@@ -52,4 +53,4 @@ list of the last 16,384 rulings, and a step is bound by those after the one that
 - **`tarn job accept` after a loss** is the owner's word. Nothing records which writes a loss took. The error now gives the number of saved steps and the last, to check the values against.
 - **What 0.6.0 didn't record:** what its idle steps read, which of its exports hold steps, and the renamed results that its own upgrade from 0.5.0 left out.
   To doubt every job that may be affected would stop all half-done ones.
-- **A Zarr export that xarray reads** loses its note, as xarray hides that attribute. So do values that pass through NumPy, or are appended to an array that exists.
+- **Values that leave their attributes behind** lose an export's note, as through NumPy or when they are appended to an array that exists. 0.5.0's name for the note began with `_NC`, which xarray hides in Zarr.

@@ -6,16 +6,15 @@
 
 namespace tarn::labels {
 
-// Release 0.5.0 put a checksum after this, and its steps in the value.
-inline constexpr std::string_view kStepsPrefix = "_NC_tarn_steps_";
+inline constexpr const char* kStepsKey = "_TarnNamedSteps";
 
-inline void add_steps_note(TypedAttributes& attributes) {
-  attributes[std::string(kStepsPrefix) + "held"] = "yes";
-}
+inline void add_steps_note(TypedAttributes& attributes) { attributes[kStepsKey] = "yes"; }
 
-// Whether there was one.
+// Whether there was one, or one of release 0.5.0's.
 inline bool take_steps_note(TypedAttributes& attributes) {
-  const auto is_note = [](const auto& one) { return one.first.starts_with(kStepsPrefix); };
+  const auto is_note = [](const auto& one) {
+    return one.first == kStepsKey || one.first.starts_with("_NC_tarn_steps_");
+  };
   return std::erase_if(attributes, is_note) > 0;
 }
 

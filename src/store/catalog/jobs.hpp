@@ -86,7 +86,11 @@ struct Ledger {
     std::uint64_t forgotten = 0;  // So many steps have left, and their ages aren't used again.
     Program runner{};             // That saved the last step.
     bool opens_first = false;     // Each step wrote some array that was open before it began.
-    TARN_FIELDS(inputs, parted, forgotten, runner, opens_first)
+    // The first step that a restore took back, until it is saved again. The program that had saved
+    // the later ones can save no other before it.
+    std::string undone;
+    Program outrun{};
+    TARN_FIELDS(inputs, parted, forgotten, runner, opens_first, undone, outrun)
   } later;
   TARN_FIELDS(steps, stranded, arrays, suspicion, has_written, is_accepted_bare, is_blind, later)
 

@@ -31,6 +31,18 @@ void accept_stranded(Ledger& ledger) {
   }
 }
 
+void note_undone(Ledger& restored, const Ledger& later) {
+  if (!restored.steps.contains(later.later.undone)) restored.later.undone = later.later.undone;
+  std::uint64_t first = UINT64_MAX;
+  for (const auto& [step, age] : later.steps) {
+    if (age >= first || restored.steps.contains(step)) continue;
+    first = age;
+    restored.later.undone = step;
+  }
+  restored.later.outrun =
+      later.later.runner != Program::kUnknown ? later.later.runner : later.later.outrun;
+}
+
 Status no_such_job(const JobKey& key, bool is_prefix) {
   return fault(Code::kNotFound, "there is no job {} \"{}\" of {}. `tarn job list` shows the jobs{}",
                is_prefix ? "whose name starts with" : "named", key.second,
@@ -133,6 +145,7 @@ Result<std::set<ArrayId>> Ledgers::accept(const JobKey& key, bool is_prefix,
       accept_stranded(ledger);
       ledger.suspicion = Suspicion::kNone;
       ledger.later.parted.clear();
+      ledger.later.undone.clear();
       ledger.later.opens_first = false;
     }
     accept_arrays(key.first, ledger, only, present);
@@ -175,6 +188,7 @@ void Ledgers::take_back(const JobKey& key, Ledger ledger, const Named& arrays,
                         const Present& present) {
   Ledger later = take(key);
   ledger.later.parted.merge(later.later.parted);
+  if (is_strict()) note_undone(ledger, later);
   if (later.has_written) {
     if (!std::exchange(ledger.has_written, true) && !ledger.is_blind) ledger.arrays.clear();
     ledger.is_accepted_bare |= ledger.arrays.empty() && !ledger.steps.empty();

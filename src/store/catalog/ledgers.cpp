@@ -313,6 +313,12 @@ Status Ledgers::check_writes(const JobKey& key, const StepName& name, const Uses
   const auto job = jobs_.find(key);
   if (!is_strict() || job == jobs_.end()) return {};
   const Ledger& ledger = job->second;
+  if (!ledger.later.undone.empty() && ledger.later.outrun == uses.program &&
+      uses.program != Program::kUnknown && ledger.later.undone != name.step)
+    return fault(Code::kInvalid,
+                 "a restore has taken the job back to before \"{}{}\", which this program had "
+                 "passed. Nothing was written. Start the program again",
+                 key.second, without_language(ledger.later.undone));
   const auto twin = ledger.steps.find(name.step_in_other_language());
   for (const auto& [array_name, array] : uses.before) {
     if (ledger.later.parted.contains(array))
@@ -380,6 +386,7 @@ void Ledgers::save(const std::string& user, const NamedStep& step, const Uses& u
   ledger.steps.emplace(name.step, age);
   users_[user].bytes += item_bytes(name.step);
   ledger.later.runner = uses.program;
+  if (ledger.later.undone == name.step) ledger.later.undone.clear();
   Named inputs;
   for (const auto& [input, array] : uses.read)
     if (!ledger.has_written || !ledger.arrays.contains(input) ||

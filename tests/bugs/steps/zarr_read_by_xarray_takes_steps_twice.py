@@ -1,6 +1,5 @@
 """A job doesn't save its steps again in another cluster, in values that xarray read from a Zarr export of its array."""
 
-# Open bug: expected to fail.
 from rig import TARN, Cluster, must, undecided, verdict
 
 JOB = """
