@@ -90,6 +90,7 @@ Status JobChoice::narrow(std::set<catalog::JobKey>& keys, const std::string& nam
   std::erase_if(keys, [&](const auto& key) { return !writers.contains(key.first); });
   if (writers.size() == 1) return {};
   std::vector<std::string> options;
+  options.reserve(users.size());
   for (const std::string& user : users) options.push_back("--user " + catalog::for_shell(user));
   return fault(Code::kInvalid, "several users have a job \"{}\". Add {}", name,
                fmt::join(options, " or "));
