@@ -5,11 +5,13 @@
 
 #include <array>
 #include <atomic>
+#include <bit>
 #include <cstring>
 #include <mutex>
 
 #include "process_state/ambient/ambient.hpp"
 #include "process_state/ambient/deputy.hpp"
+#include "process_state/ambient/fortran_procedures.hpp"
 #include "process_state/globals/linking.hpp"
 #include "worker/diagnostics/stops.hpp"
 
@@ -54,12 +56,14 @@ enum class Verb : std::uint8_t {
   kRewind,
   kBackspace,
   kEndFile,
-  kFlush
+  kFlush,
+  kWait
 };
-constexpr std::array kFunctions{
-    "_gfortran_st_open",      "_gfortran_st_close",   "_gfortran_st_inquire",
-    "_gfortran_st_read",      "_gfortran_st_write",   "_gfortran_st_rewind",
-    "_gfortran_st_backspace", "_gfortran_st_endfile", "_gfortran_st_flush"};
+constexpr std::array kFunctions{"_gfortran_st_open",      "_gfortran_st_close",
+                                "_gfortran_st_inquire",   "_gfortran_st_read",
+                                "_gfortran_st_write",     "_gfortran_st_rewind",
+                                "_gfortran_st_backspace", "_gfortran_st_endfile",
+                                "_gfortran_st_flush",     "_gfortran_st_wait_async"};
 using Function = void (*)(Statement*);
 std::array<Function, kFunctions.size()> reals;
 
@@ -71,7 +75,9 @@ std::set<int>& units() {
 
 std::atomic<bool> has_body_opened = false;
 
-bool is_terminals(int unit) { return unit == 0 || unit == 5 || unit == 6; }
+constexpr int kInputUnit = 5, kOutputUnit = 6;
+
+bool is_terminals(int unit) { return unit == 0 || unit == kInputUnit || unit == kOutputUnit; }
 
 void note(Verb verb, const Statement& done) {
   const bool is_terminal = is_terminals(done.unit);
@@ -99,6 +105,23 @@ bool is_private(const Opening& opening) {
   diagnostics::stop(std::move(cause));
 }
 
+void refuse_if_mains(int unit) {
+  if (Descriptors::current() != nullptr && caller_has_fortran_unit(unit))
+    refuse_statement(
+        fmt::format("the body used the Fortran unit {}, which main has open. Read or write it in "
+                    "main, and pass the values",
+                    unit));
+}
+
+// Any name may lead to a file that main has open, and then all but its existence depends on that.
+void check_inquiry_of_file(const Statement& inquiry) {
+  if ((inquiry.flags & (kInquiresIfOpen | kInquiresFurther) & ~kInquiresOfFile) != 0 &&
+      caller_has_fortran_units())
+    ask_for_caller(
+        "its body inquires about a file by name while main has a Fortran unit open, which may be "
+        "that file's. Inquire in main, and pass the answer");
+}
+
 void run_in_body(Verb verb, Statement* statement, Function real) {
   const bool has_no_unit = (verb == Verb::kOpen && (statement->flags & kOpensNewUnit) != 0) ||
                            (verb == Verb::kInquire && (statement->flags & kInquiresOfFile) != 0);
@@ -109,11 +132,8 @@ void run_in_body(Verb verb, Statement* statement, Function real) {
     if ((statement->flags & kInquiresIfOpen) != 0) *static_cast<Inquiry*>(statement)->is_open = 1;
     return;
   }
-  if (is_mains)
-    refuse_statement(
-        fmt::format("the body used the Fortran unit {}, which main has open. Read or write it in "
-                    "main, and pass the values",
-                    statement->unit));
+  if (is_mains) refuse_if_mains(statement->unit);
+  if (has_no_unit && verb == Verb::kInquire) check_inquiry_of_file(*statement);
   if (verb == Verb::kOpen && !has_no_unit && is_terminals(statement->unit) &&
       (statement->flags & kOpensFile) == 0 && (statement->flags & kOpensWithModes) != 0)
     refuse_statement(
@@ -171,6 +191,24 @@ void watch_fortran_units() {
     if (real_ends[k] != nullptr)
       globals::redirect(kEnds[k], std::array{end_transfer<0>, end_transfer<1>}[k]);
   }
+}
+
+void watch_procedures_of_units() {
+  const auto watch_all = [](std::initializer_list<std::string_view> procedures,
+                            void (*check)(const Arguments&)) {
+    for (const std::string& name : fortran_imports(procedures)) call_after(name, check);
+  };
+  // A longer integer begins with its low bytes. Only flush can do without a unit.
+  watch_all({"fgetc", "fputc", "flush", "fnum", "fseek", "fstat", "ftell", "isatty", "ttynam"},
+            [](const Arguments& given) {
+              if (given[0] != 0) refuse_if_mains(*std::bit_cast<const std::int32_t*>(given[0]));
+            });
+  watch_all({"fget"}, [](const Arguments&) { refuse_if_mains(kInputUnit); });
+  watch_all({"fput"}, [](const Arguments&) { refuse_if_mains(kOutputUnit); });
+  // As a function, it is first given the place of its result.
+  if (fortran_imports({"ttynam"}).contains("_gfortran_ttynam"))
+    call_after("_gfortran_ttynam",
+               [](const Arguments& given) { refuse_if_mains(static_cast<int>(given[2])); });
 }
 
 void reserve_fortran_units(const std::set<int>& callers) {

@@ -8,6 +8,8 @@ namespace tarn::ambient {
 
 // Before main, or before any body runs.
 void watch_fortran_units();
+// In a worker, likewise: the procedures that take a unit, such as ftell.
+void watch_procedures_of_units();
 // In a worker, on one thread at a time: takes the numbers that `newunit` has given the caller, so
 // that it gives bodies others.
 void reserve_fortran_units(const std::set<int>& callers);

@@ -283,6 +283,11 @@ bool caller_has_fortran_unit(int unit) {
   return adopted && adopted->fortran_units.contains(unit);
 }
 
+bool caller_has_fortran_units() {
+  const std::lock_guard lock(adopting);
+  return adopted && !adopted->fortran_units.empty();
+}
+
 bool is_zone_unread() { return callers_zone_is_unread; }
 
 const char* name_of_like_zone() { return callers_zone_is_unread ? like_zone_name.load() : nullptr; }

@@ -69,6 +69,7 @@ Status adopt(const ProcessState& state);
 // Of the state that was adopted last.
 bool caller_has_variable(std::string_view name);
 bool caller_has_fortran_unit(int unit);
+bool caller_has_fortran_units();
 bool is_zone_unread();  // Until a body has read it.
 // While it is unread: the abbreviation of main's zone, if nothing else differs. Or else null.
 const char* name_of_like_zone();

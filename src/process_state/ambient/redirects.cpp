@@ -10,6 +10,7 @@
 #include "process_state/ambient/descriptors.hpp"
 #include "process_state/ambient/environment.hpp"
 #include "process_state/ambient/fortran_flags.hpp"
+#include "process_state/ambient/fortran_procedures.hpp"
 #include "process_state/ambient/fortran_units.hpp"
 #include "process_state/globals/linking.hpp"
 
@@ -44,7 +45,8 @@ void* thread_specific_in_c(tss_t key) {
 
 void fortran_random() {
   refuse_from_body(
-      "the body used random_number or rand, whose numbers depend on where and how often an "
+      "the body used random_number, rand or their seeds, whose numbers depend on where and how "
+      "often an "
       "iteration runs. "
       "Draw them from tarn::Random(seed, index), and pass them in");
 }
@@ -52,6 +54,11 @@ void fortran_random() {
 void fortran_arguments() {
   refuse_from_body(
       "the body read the command line, which stays with main. Read it there, and pass the values");
+}
+
+void fortran_process_state(const Arguments& /*arguments*/) {
+  if (Descriptors::current() != nullptr)
+    ask_for_caller("the body uses errno or umask, which stay with main. Use them there");
 }
 
 locale_t use_locale(locale_t locale) {
@@ -82,18 +89,18 @@ void redirect_own_modules() {
   globals::redirect("dlopen", open_library);
   globals::redirect("umask", set_umask);
   globals::redirect("uselocale", use_locale);
-  for (const char* name : {"_gfortran_rand", "_gfortran_irand"})
+  for (const std::string& name : fortran_imports(
+           {"rand", "irand", "srand", "random", "arandom", "random_seed", "random_init"}))
     globals::redirect(name, fortran_random);
-  for (const char* name : {"_gfortran_iargc", "_gfortran_getarg_i4", "_gfortran_get_command_i4",
-                           "_gfortran_get_command_argument_i4"})
+  for (const std::string& name :
+       fortran_imports({"iargc", "getarg", "get_command", "get_command_argument"}))
     globals::redirect(name, fortran_arguments);
-  for (const char* form : {"random", "arandom"}) {
-    for (const int kind : {4, 8, 10, 16})
-      globals::redirect(fmt::format("_gfortran_{}_r{}", form, kind), fortran_random);
-  }
+  for (const std::string& name : fortran_imports({"ierrno", "gerror", "perror", "umask"}))
+    call_after(name, fortran_process_state);
   redirect_descriptor_calls();
   deputy::watch_calls();
   watch_fortran_units();
+  watch_procedures_of_units();
   watch_fortran_flags();
   hide_environment();
 }
