@@ -1,4 +1,5 @@
 // The interposed functions that keep a buffer, or a place in something, between their calls.
+#include <algorithm>
 #include <cstdlib>
 #include <cstring>
 #include <ctime>
@@ -42,7 +43,11 @@ std::time_t make_time(const void* code, std::tm* parts, std::time_t (*real)(std:
     ask_for_program(code,
                     "the body calls mktime with a negative tm_isdst, and when summer time ends the "
                     "result depends on the call before. Set tm_isdst, or use timegm");
-  } else if (ambient != nullptr && note_made_time != nullptr) {
+  } else if (ambient == nullptr) {
+    ask_for_program(code,
+                    "a thread that the body has started calls mktime, which leaves main a guess "
+                    "about summer time. Call it on the body's own thread, or use timegm");
+  } else if (note_made_time != nullptr) {
     note_made_time(MadeTime::of(given, result));
   }
   return result;
@@ -63,11 +68,20 @@ std::tm* with_mains_zone_name(std::tm* parts) {
 }
 
 // For %s the C library calls its own mktime, which reads TZ.
-std::size_t noted_format(const void* code, const char* format, std::size_t written) {
-  if (written == 0) return 0;
-  for (const char* at = std::strchr(format, '%'); at != nullptr && at[1] != '\0';
-       at = std::strchr(at + 2, '%'))
-    if (at[1] == 's') read_zone_for(code);
+template <class Letter>
+std::size_t noted_format(const void* code, const Letter* format, const std::tm* parts,
+                         std::size_t written) {
+  constexpr std::string_view kModifiers = "_-+^#0123456789EO";
+  bool is_in_field = false;
+  for (const Letter* at = format; written != 0 && *at != 0; ++at) {
+    if (is_in_field && std::ranges::count(kModifiers, *at) > 0) continue;
+    if (is_in_field && *at == 's') {
+      std::tm again = *parts;
+      descriptors_of(code) != nullptr ? void(make_time(code, &again, std::mktime))
+                                      : read_zone_for(code);
+    }
+    is_in_field = !is_in_field && *at == '%';
+  }
   return written;
 }
 
@@ -118,9 +132,18 @@ TARN_INTERPOSE(void, tzset, (), read_zone_for(caller); real())
 TARN_INTERPOSE(std::tm*, localtime_r, (const std::time_t* time, std::tm* parts),
                check_zone_is_read(caller, "localtime_r");
                return with_mains_zone_name(real(time, parts)))
-TARN_INTERPOSE(std::size_t, strftime,
-               (char* out, std::size_t size, const char* format, const std::tm* parts),
-               return noted_format(caller, format, real(out, size, format, parts)))
+// Those without a locale ignore it.
+#define TARN_FORMATS_TIME(name, Letter)                                                        \
+  TARN_INTERPOSE(                                                                              \
+      std::size_t, name,                                                                       \
+      (void* out, std::size_t size, const Letter* format, const std::tm* parts, void* locale), \
+      return noted_format(caller, format, parts, real(out, size, format, parts, locale)))
+TARN_FORMATS_TIME(strftime, char)
+TARN_FORMATS_TIME(strftime_l, char)
+TARN_FORMATS_TIME(__strftime_l, char)
+TARN_FORMATS_TIME(wcsftime, wchar_t)
+TARN_FORMATS_TIME(wcsftime_l, wchar_t)
+TARN_FORMATS_TIME(__wcsftime_l, wchar_t)
 TARN_INTERPOSE(char*, ctime_r, (const std::time_t* time, char* out),
                check_zone_is_read(caller, "ctime_r");
                return real(time, out))
