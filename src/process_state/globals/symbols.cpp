@@ -28,7 +28,7 @@ std::vector<T> read_table(int file, std::uint64_t offset, std::size_t bytes) {
 }
 
 // The place of one of type STT_TLS is an offset among the object's thread_local variables.
-std::vector<Symbol> variables_of(const Object& object, unsigned type) {
+std::vector<Symbol> symbols_of(const Object& object, unsigned type) {
   std::vector<Symbol> variables;
   const int file = open(object.file(), O_RDONLY | O_CLOEXEC);
   for (const Elf64_Ehdr& header : read_table<Elf64_Ehdr>(file, 0, sizeof(Elf64_Ehdr))) {
@@ -52,7 +52,7 @@ std::vector<Symbol> variables_of(const Object& object, unsigned type) {
 // Those of the module that holds `address`.
 std::vector<Symbol> variables_beside(Address address) {
   for (const Object& object : program_objects()) {
-    if (object.range().holds(address)) return variables_of(object, STT_OBJECT);
+    if (object.range().holds(address)) return symbols_of(object, STT_OBJECT);
   }
   return {};
 }
@@ -103,8 +103,14 @@ std::string describe_variable(Address address) {
 }
 
 std::optional<std::string> name_thread_local(const Object& object, std::size_t offset) {
-  const std::optional<Symbol> variable = variable_at(variables_of(object, STT_TLS), offset);
+  const std::optional<Symbol> variable = variable_at(symbols_of(object, STT_TLS), offset);
   return variable && variable->name == "__tls_guard" ? std::nullopt : name_of(variable);
+}
+
+std::vector<Address> functions_of(const Object& object) {
+  std::vector<Address> functions;
+  for (const Symbol& symbol : symbols_of(object, STT_FUNC)) functions.push_back(symbol.begin);
+  return functions;
 }
 
 // The guard of _Zname is _ZGVname. Two files may each have a static of that name.

@@ -1,4 +1,4 @@
-// The program's variables by name, from the symbol tables in its files. Slow.
+// The program's variables and functions, from the symbol tables in its files. Slow.
 #pragma once
 
 #include <optional>
@@ -12,6 +12,9 @@ namespace tarn::globals {
 std::string describe_variable(Address address);
 
 std::optional<std::string> name_thread_local(const Object& object, std::size_t offset);
+
+// Where those begin that the object names.
+std::vector<Address> functions_of(const Object& object);
 
 // The function-local static that has this guard, unless the file has been stripped.
 std::optional<Range> variable_guarded_by(Address guard);
