@@ -81,7 +81,7 @@ Arguments plugin_options_for(const std::string& version) {
   const std::string for_clang = libraries + "/libtarn_clang_plugin.so";
   if (absl::StrContains(version, "clang version " TARN_CLANG_VERSION ".") &&
       access(for_clang.c_str(), F_OK) == 0)
-    return {"-fpass-plugin=" + for_clang, "-DTARN_HAS_PLUGIN"};
+    return {"-fplugin=" + for_clang, "-fpass-plugin=" + for_clang, "-DTARN_HAS_PLUGIN"};
   return {};
 }
 
