@@ -5,10 +5,11 @@
 
 namespace tarn::library {
 
-// By the compiler's plugin.
-bool is_proved_pure(const detail::Kernel& kernel, const std::vector<std::byte>& packed);
+// The compiler's plugin has proved so, and the globals now lead it only to what a worker would
+// have.
+bool does_here_as_on_workers(const detail::Kernel& kernel, const std::vector<std::byte>& packed);
 
-// It is, or it is one of Tarn's own, such as a sort's or Python's.
+// It is proved so, or it is one of Tarn's own, such as a sort's or Python's.
 bool repeats_itself(const detail::Kernel& kernel, const std::vector<std::byte>& packed);
 
 }  // namespace tarn::library

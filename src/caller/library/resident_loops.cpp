@@ -141,7 +141,7 @@ std::optional<std::vector<std::byte>> run_here_or(loops::Program& program, const
   std::optional<Traceless> traceless(std::in_place);
   static ResidentLoops& all = *new ResidentLoops(program);
   Residence* const residence = residence_of(program, *open_step(), all);
-  if (residence == nullptr || !is_proved_pure(loop.kernel, loop.packed))
+  if (residence == nullptr || !does_here_as_on_workers(loop.kernel, loop.packed))
     return traceless.reset(), launch(), std::nullopt;
   resident::LoopRecord& record = all.records[&loop.kernel];
 

@@ -1,5 +1,6 @@
 #include "compiler_plugin/gcc/flat_pass.hpp"
 
+#include "compiler_plugin/gcc/followed_pointers.hpp"
 #include "compiler_plugin/gcc/interior.hpp"
 #include "compiler_plugin/gcc/origins.hpp"
 #include "compiler_plugin/gcc/purity.hpp"
@@ -70,6 +71,11 @@ void drop_facts_of_iteration(function* code) {
   }
 }
 
+bool calls(function* code, std::string_view name) {
+  return std::ranges::any_of(statements_of(code),
+                             [=](gimple* each) { return callee_of(each) == name; });
+}
+
 constexpr pass_data kFlat{
     .type = GIMPLE_PASS, .name = "flat", .properties_required = PROP_cfg | PROP_ssa};
 
@@ -82,11 +88,10 @@ class FlatPass : public gimple_opt_pass {
   opt_pass* clone() override { return new FlatPass; }
 
   unsigned execute(function* code) override {
-    if (std::ranges::none_of(statements_of(code),
-                             [](gimple* each) { return callee_of(each) == "tarn_flat_is_pure"; }))
-      return 0;
+    if (!calls(code, "tarn_flat_is_pure")) return 0;
     const bool pure = is_pure(code);
     if (pure) drop_facts_of_iteration(code);
+    if (pure && !calls(code, "tarn_flat_first")) name_followed_pointers(code);
     if (pure) cut_out_interior(code);
     if (pure) check_local_stores(code);
     for (gimple* statement : statements_of(code)) lower(statement, pure);

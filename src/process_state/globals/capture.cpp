@@ -9,6 +9,7 @@
 #include "process_state/globals/globals.hpp"
 #include "process_state/globals/heap.hpp"
 #include "process_state/globals/protection.hpp"
+#include "process_state/globals/reach.hpp"
 #include "process_state/globals/start.hpp"
 #include "process_state/globals/system_libraries.hpp"
 
@@ -24,7 +25,7 @@ struct Room {
   std::size_t all;
 };
 constexpr Room kUsualRoom{std::size_t{1} << 20, std::size_t{2} << 20};
-constexpr Room kLargeRoom{std::size_t{64} << 20, std::size_t{64} << 20};
+constexpr Room kLargeRoom{kMostOfMainsBytes, kMostOfMainsBytes};
 std::atomic<bool> has_large_room = false;  // Once a body has missed a block.
 constexpr std::size_t kUsualTextBytes = std::size_t{64} << 10;
 std::atomic<bool> has_room_for_text = false;  // Once the large room has not helped.
