@@ -32,13 +32,15 @@ void check_linking() {
 }
 
 Status naming_unfit_build(Status status) {
-  if (status.code != Code::kBodyFailed) return status;
-  if (&__gcov_master != nullptr && status.reason == Reason::kUsedCallersMemory)
-    return fault(status.code,
-                 "the program is built with -fprofile-generate or the like, whose counters can't "
-                 "travel. Leave the option out, or run it with TARN_DEBUG=1. Or else, {}",
-                 status.message);
-  return status;
+  // The runtime may call the program's copy of a template, so a counter can crash it anywhere.
+  const bool may_be_counters =
+      status.reason == Reason::kUsedCallersMemory || status.reason == Reason::kWorkersKeepEnding;
+  if (status.code != Code::kBodyFailed || &__gcov_master == nullptr || !may_be_counters)
+    return status;
+  return fault(status.code,
+               "the program is built with -fprofile-generate or the like, whose counters can't "
+               "travel. Leave the option out, or run it with TARN_DEBUG=1. Or else, {}",
+               status.message);
 }
 
 }  // namespace tarn::library
