@@ -1,11 +1,13 @@
 #include "process_state/ambient/descriptors.hpp"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_split.h>
 #include <aio.h>
 #include <dirent.h>
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <poll.h>
+#include <stdio_ext.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -21,6 +23,16 @@
 #include "process_state/ambient/deputy.hpp"
 #include "process_state/globals/allocate.hpp"
 #include "process_state/globals/linking.hpp"
+
+// The C library's list of open streams, which has no header.
+// NOLINTBEGIN(readability-identifier-naming,bugprone-reserved-identifier,cert-dcl37-c,cert-dcl51-cpp)
+extern "C" {
+void _IO_list_lock();
+void _IO_list_unlock();
+std::FILE* _IO_iter_begin();
+std::FILE* _IO_iter_next(std::FILE* file);
+}
+// NOLINTEND(readability-identifier-naming,bugprone-reserved-identifier,cert-dcl37-c,cert-dcl51-cpp)
 
 namespace tarn::ambient {
 
@@ -382,6 +394,20 @@ bool Descriptors::has_open_file() {
 bool Descriptors::has_any_open() {
   const std::lock_guard lock(mutex_);
   return opened_ && !opened_->empty();
+}
+
+void Descriptors::check_abandoned_streams() {
+  if (!has_any_open() || own_files()->disk_fault() != 0) return;
+  const Kept kept;
+  _IO_list_lock();
+  const absl::Cleanup at_end = _IO_list_unlock;
+  const std::lock_guard lock(mutex_);
+  for (std::FILE* file = _IO_iter_begin(); file != nullptr; file = _IO_iter_next(file)) {
+    const int descriptor = fileno_unlocked(file);
+    if (opened_->contains(descriptor) && ferror_unlocked(file) != 0 && __fwriting(file) != 0 &&
+        identity_of(descriptor))
+      own_files_->note_disk_fault(kDoubtfulFault);
+  }
 }
 
 void Descriptors::note_closed(int descriptor) {

@@ -41,6 +41,8 @@ class Descriptors {
   bool check(int descriptor);
   // Whether a body has a file open by its number, which a static could carry out of the worker.
   bool has_open_file();
+  // Notes the fault of any stream that a body has left open, whose errors nothing else will see.
+  void check_abandoned_streams();
   bool has_any_open();  // Those of streams too.
 
  private:

@@ -319,6 +319,8 @@ void BodyFibers::stopped(Fibers::Ending ending) {
       launch_.pieces() != nullptr && state_.kind != Kind::kFold && state_.kind != Kind::kTile;
   if (!is_iterations && ending != Fibers::Ending::kSuspended) note_math_error();
   thread_.outcome().raised_flags |= thread_.ambient().flags_to_report();
+  if (ending != Fibers::Ending::kSuspended)
+    ambient::Descriptors::of_this_thread().check_abandoned_streams();
   if (const int error = thread_.ambient().disk_fault(); error != 0) [[unlikely]]
     launch_.give_up(ambient::failed_disk(error));
   statics::check_for_writes(launch_);

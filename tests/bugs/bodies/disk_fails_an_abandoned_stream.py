@@ -14,9 +14,10 @@ int main(int count, char**) {
   for (int turn = 0; turn < 2; ++turn) {
     const double total = tarn::reduce(cells, tarn::sum, [=](tarn::Index) {
       std::FILE* file = std::tmpfile();
+      if (count > 2) std::setbuf(file, nullptr);
       std::fputs("        1", file);
       if (char last = 0; count > 1) {
-        std::fflush(nullptr);
+        if (count == 2) std::fflush(nullptr);
         return pread(fileno(file), &last, 1, 8) == 1 && last == '1' ? 1.0 : 0.0;
       }
       std::fseek(file, 0, SEEK_SET);
@@ -43,5 +44,9 @@ def with_one_failing(*words: str) -> str:
     return child.communicate("\n\n", timeout=120)[0].strip()
 
 
-sums = [with_one_failing(), with_one_failing("by its descriptor")]
-verdict(sums == ["60", "60"], f"the sums are {sums}")
+sums = [
+    with_one_failing(),
+    with_one_failing("by its descriptor"),
+    with_one_failing("with no", "buffer"),
+]
+verdict(sums == ["60"] * 3, f"the sums are {sums}")
