@@ -51,6 +51,6 @@ A program may also be between steps during a restore. So the one that saved a jo
 - **A job that is run again for other arrays.** A skipped step doesn't say what it would write. C++ programs that open their arrays first are now refused if they have none of the job's open.
   One that shares an array with the first run, or opens its arrays within the step as Python does, is still skipped.
 - **`tarn job accept` after a loss** is the owner's word. Nothing records which writes a loss took. The error now gives the number of saved steps and the last, to check the values against.
-- **What 0.6.0 didn't record:** what its idle steps read, which of its exports hold steps, and the renamed results that its own upgrade from 0.5.0 left out.
+- **What 0.6.0 didn't record:** what its idle steps read (nor did 0.5.0 for Python's), which of its exports hold steps, and the renamed results that its own upgrade from 0.5.0 left out.
   To doubt every job that may be affected would stop all half-done ones.
 - **Values that leave their attributes behind** lose an export's note, as through NumPy or when they are appended to an array that exists. 0.5.0's name for the note began with `_NC`, which xarray hides in Zarr.

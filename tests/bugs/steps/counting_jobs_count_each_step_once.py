@@ -15,7 +15,7 @@ from pathlib import Path
 from _counting_jobs import BY_HAND, CPP, PYTHON
 from rig import BIN, SCRATCH, Cluster, must, program, undecided, verdict
 
-FIRST_SEED, LAST_SEED = map(int, os.environ.get("SEEDS", "1-3").split("-"))
+FIRST_SEED, LAST_SEED = map(int, os.environ.get("SEEDS", "1-12").split("-"))
 OLD_BIN = Path(os.environ["OLD_BIN"]) if "OLD_BIN" in os.environ else None
 USERS = "ann", "bob"
 HISTORY = 7  # The last element of `late`, which no step makes.
@@ -265,6 +265,8 @@ class Job:
         self.import_total(self.export())
 
     def deliver_other_rain(self) -> None:
+        if OLD_BIN and (has_ledgers or not self.is_cpp):
+            return  # That is the open bug of old_idle_step_is_skipped_on_new_data.
         self.clear(self.folder + "rain")
         self.do("make", self.folder + "rain", 0, self.draw.choice([-1, 1]))
 
