@@ -11,7 +11,7 @@ dropped, or two states of one array would meet. [The design](../docs/internals/p
 - To check every origin, as a selection's places are checked. Nothing could be saved from an array that is being written, or after a scratch array's removal.
 - To keep xarray's cache for the file engine. A step could use values that it had never read, and two variables could be of two instants.
 
-**What stays.** Origins don't pass through NumPy's own functions on `.values`.
+**What stays.** Origins don't pass through NumPy's own functions on `.values`. [Past reads](past-reads.md) cover those.
 
 ## The finer rules, as of 0.6.0
 

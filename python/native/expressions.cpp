@@ -1,5 +1,6 @@
 #include "native/expressions.hpp"
 
+#include "caller/dynamic/copy.hpp"
 #include "caller/dynamic/expressions/compute.hpp"
 #include "caller/dynamic/expressions/long_reductions.hpp"
 #include "caller/dynamic/expressions/operations.hpp"
@@ -51,6 +52,7 @@ struct Draft {
   std::optional<std::size_t> result;            // Which of the formulas has its values,
   std::map<std::string, std::size_t> computed;  // and those of each label that is computed.
   std::set<ArrayId> continued;                  // Arrays of its own name that its formula reads.
+  bool grows = false;
 };
 
 // Adds to `formulas`.
@@ -85,6 +87,33 @@ Draft draft_of(const NewArray& given, bool is_filled, std::vector<Formula>& form
   return draft;
 }
 
+// Its blocks are one index deep, whichever ones suited its formula.
+void hand_over_growing(const dynamic::Results& results, std::size_t which, const std::string& name,
+                       const Attributes& attributes) {
+  const dynamic::Array& values = results.array(which);
+  if (values.block().front() == 1 && values.distribution() == Distribution::block)
+    return results.hand_over(which, name, attributes);
+  const Shape extents = values.extents();
+  dynamic::copy_into(dynamic::Array::create(name, values.type(), extents, attributes,
+                                            Distribution::block, dynamic::growing_block(extents)),
+                     Shape(extents.size()), values);
+}
+
+// It sees another user's private array too, which otherwise counts as absent.
+void refuse_anothers_name(const std::string& name) {
+  const auto& connection = library::program("tarn.save").connection;
+  const std::string& user = connection->user();
+  if (user.empty()) return;
+  const auto record = connection->ask<library::Record>(
+      [&](store::Client& store, auto done) { store.open(name, std::move(done)); });
+  if (record.ok() ? record->owner == user : record.code() != Code::kDenied) return;
+  throw Error(fmt::format(
+      "nothing was saved as \"{}\": {}. Choose another name, such as one under \"{}/\"", name,
+      record.ok() ? "it belongs to " + catalog::name_of_user(record->owner)
+                  : record.status().message,
+      user));
+}
+
 // New arrays that others can't see yet.
 class Unpublished {
  public:
@@ -105,9 +134,7 @@ class Unpublished {
       const std::lock_guard lock(held->mutex);
       std::vector<Handle> handles;
       for (const library::Record& record : held->arrays.replace(names, *reads.set)) {
-        if (record.doubt.exists()) continue;
-        if (labels::Labelled old = labels::labelled(record); old.packed)
-          handles.push_back({std::move(old)});
+        if (!record.doubt.exists()) handles.push_back({labels::labelled(record)});
       }
       return handles;
     });
@@ -130,12 +157,13 @@ class Unpublished {
     });
   }
 
-  std::vector<Handle> add(const std::vector<NewArray>& arrays) {
+  std::vector<Handle> add(const std::vector<NewArray>& arrays, const Names& growing) {
     std::vector<Formula> formulas;
     std::vector<Draft> drafts;
     drafts.reserve(arrays.size());
     for (const NewArray& array : arrays)
       drafts.push_back(draft_of(array, reserved_.contains(std::get<0>(array)), formulas));
+    for (Draft& draft : drafts) draft.grows = std::ranges::count(growing, draft.name) > 0;
     const auto handles = std::make_shared<std::vector<Handle>>();
     auto compute = [handles, held = held(), expressions = expressions_of(formulas),
                     drafts = std::move(drafts)]() mutable {
@@ -191,6 +219,8 @@ class Unpublished {
 
     Handle add(const Draft& draft, const dynamic::Results& results) {
       const auto make = [&](const std::string& hidden, const Attributes& stored) {
+        if (draft.result && draft.grows)
+          return hand_over_growing(results, *draft.result, hidden, stored);
         if (draft.result) return results.hand_over(*draft.result, hidden, stored);
         dynamic::PendingName& filled = reserved.at(draft.name);
         rename(filled.text(), hidden);
@@ -302,6 +332,12 @@ void define_expressions(const Scope& module) {
                   const Sources& all = *self.sources;
                   return all.arrays.size() + all.earlier.size() + all.origins.size() > 1;
                 })
+      .property("holds_values",
+                [](const Formula& self) {
+                  return std::ranges::any_of(
+                      dynamic::nodes_of(self.expression),
+                      [](const auto& one) { return one->values.size() > 1; });
+                })
       .def("resting_on", resting_on)
       .def("with_origins", with_origins)
       .def("stored_box", stored_box)
@@ -358,6 +394,9 @@ void define_expressions(const Scope& module) {
   module.def("read", read);
   module.def("note_read", [](const Formula& values) { run_reading(*values.sources, [] {}); });
   module.def("read_chunk", read_chunk);
+  module.def("refuse_anothers_name", [](const std::string& name) {
+    run(Effect::kReads, [name] { refuse_anothers_name(name); });
+  });
   module.add_class<Unpublished>("tarn._native.Unpublished")
       .def("__new__", [](const Object& /*type*/) { return Unpublished(); })
       .def("begin_step", &Unpublished::begin_step)

@@ -284,6 +284,12 @@ void define_handle(const Scope& module) {
                 })
       .property("type", [](const Handle& self) { return name_of(self.array.type()); })
       .property("shape", [](const Handle& self) { return self.array.extents(); })
+      .property("growing_shape",
+                [](const Handle& self) {
+                  const auto& layout = self.record.layout;
+                  const bool grows = layout.can_grow() && layout.block[kMaxRank - layout.rank] == 1;
+                  return grows ? self.description().extents : Shape();
+                })
       .property("block", [](const Handle& self) { return self.array.block(); })
       .property("dimensions",
                 [](const Handle& self) { return labels::dimensions_of(self.description()); })

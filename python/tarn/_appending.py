@@ -40,6 +40,7 @@ def additions(
             said[name] = attributes[0]
         if elements.dtype.kind == "O" and all(isinstance(one, str) for one in elements.flat):
             elements = elements.astype(str)
+        elements = elements.astype(np.int8) if elements.dtype == bool else elements
         if elements.dtype.kind not in "iufU":
             raise TypeError(f"{name!r} takes numbers in its units or text, not {elements.dtype}")
         more[name] = elements.ravel()

@@ -7,7 +7,7 @@ import sys
 import uuid
 import warnings
 from collections.abc import Hashable, Iterator, Mapping, Sequence
-from typing import Any, Literal, NoReturn, TypeAlias
+from typing import Any, Literal, NoReturn, TypeAlias, cast
 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
@@ -23,6 +23,7 @@ from tarn._errors import Error
 from tarn._fitting import fitted
 from tarn._local_schedulers import wrap_local_schedulers
 from tarn._origins import writing_to
+from tarn._past_reads import note_own_change
 from tarn._selection import Selection
 from tarn._sources import unmasked
 from tarn._stored_times import as_stored
@@ -201,9 +202,17 @@ class Array(Description):
     def append(self, values: ArrayLike, coords: Mapping[str, ArrayLike] | None = None) -> "Array":
         """Adds to the first axis, atomically, and returns the longer array. Use that from then on.
 
-        `coords` has the new values of each coordinate along that axis, in its own units.
+        `coords` has the new values of each coordinate along that axis, in its own units, unless
+        `values` is a DataArray that has them.
         """
-        return self._append(values, coords or {}, None)
+        given = dict(coords or {})
+        if isinstance(values, getattr(sys.modules.get("xarray"), "DataArray", ())):
+            from tarn._growing import new_coordinates
+
+            own = cast(Any, values).coords.variables.items()
+            along = {key: one for key, one in own if key not in given and self.dims[0] in one.dims}
+            given.update(new_coordinates(self, along))
+        return self._append(values, given, None)
 
     def _append(
         self, values: ArrayLike, coords: Mapping[str, ArrayLike], reads: _native.ReadSet | None
@@ -217,6 +226,7 @@ class Array(Description):
     def _extended(
         self, shape: Sequence[int], values: Any, more: Additions, reads: _native.ReadSet | None
     ) -> "Array":
+        note_own_change(self._handle, is_append=True)
         longer, losses = self._handle.append(shape, values, *more, reads)
         for text in losses:
             with contextlib.suppress(UserWarning):  # It is saved, so nothing may raise.
@@ -330,7 +340,7 @@ class Array(Description):
         return fitted(given, self._value_type, self.name, is_exact).view(self.dtype)
 
     def _exact_times(self, times: NDArray[Any]) -> NDArray[Any]:
-        counts = as_stored(times, self.attrs, self.name)
+        counts = as_stored(times, self.attrs, self.name, self.dtype)
         converted = self._converted(counts)
         if not np.array_equal(converted.astype(counts.dtype), counts, equal_nan=True):
             raise ValueError(f"{self.name!r} holds {self.dtype}, which would round these times")

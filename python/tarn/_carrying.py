@@ -1,15 +1,19 @@
 """Passes the origins of values in the program's memory from xarray's operands to its results."""
 
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 import numpy as np
+import pandas as pd
 import xarray as xr
+from xarray.core.indexes import PandasIndex
 from xarray.core.indexing import ExplicitlyIndexed
 
+from tarn._engine_cache import CurrentCache
 from tarn._lazy import LazyArray, is_dasks, lazy
-from tarn._origins import Origin, add_origins, are_any_held, origins_of, owner_of
+from tarn._origins import Origin, add_origins, are_any_held, drop_marks, marks_of, owner_of
+from tarn._past_reads import PastRead
 
 # Where the objects that `groupby`, `rolling`, `weighted` and the like give have their values.
 OPERANDS = "_obj", "_original_obj", "obj", "weights"
@@ -40,6 +44,19 @@ def chunked_in(data: Any) -> list[xr.Variable]:
     ]
 
 
+def has_programs_values(data: Any) -> bool:
+    """Whether a variable's values have any array in them that the program held."""
+    if isinstance(data, LazyArray):
+        return data.expression.holds_values
+    if not is_dasks(data):
+        return True
+    from tarn._graphs import reads_cluster
+
+    held = (layer.values() for layer in data.dask.layers.values() if layer.is_materialized())
+    chunks = (getattr(one, "value", one) for values in held for one in values)
+    return not reads_cluster(data.dask) or any(isinstance(one, np.ndarray) for one in chunks)
+
+
 def depending(result: Any, make_depend: Callable[[LazyArray], LazyArray]) -> Any:
     """Adds a condition to whatever the cluster has still to compute in the result."""
     if not computed_in(result) and not chunked_in(result):
@@ -54,16 +71,33 @@ def depending(result: Any, make_depend: Callable[[LazyArray], LazyArray]) -> Any
     return result
 
 
+def _indexes_of(data: Any) -> list[Any]:
+    """They may have other copies of their values than their variables do."""
+    return list(data._indexes.values()) if isinstance(data, xr.DataArray | xr.Dataset) else []
+
+
 def _holders_in(value: Any) -> Iterator[object]:
-    """NumPy's arrays that own memory, and the layers of Dask's graphs. It reads nothing."""
+    """NumPy's arrays that own memory, also under an index, the engine's variables, and the layers
+    of Dask's graphs. It reads nothing.
+    """
     if isinstance(value, np.ndarray):
         yield owner_of(value)
+    elif isinstance(value, pd.MultiIndex):
+        yield from _holders_in(list(value.codes))
+    elif isinstance(value, pd.Index):
+        values = vars(value).get("_data")  # A range has none.
+        yield from _holders_in(getattr(values, "_ndarray", values))
+    elif isinstance(value, PandasIndex):
+        yield from _holders_in(value.index)
     elif isinstance(value, ExplicitlyIndexed):
+        if isinstance(value, CurrentCache):
+            yield value
         yield from _holders_in(getattr(value, "array", None))
     elif isinstance(value, list | tuple | dict):
         for item in value.values() if isinstance(value, dict) else value:
             yield from _holders_in(item)
     elif variables := variables_of(value):
+        yield from _holders_in(_indexes_of(value))
         for data in (one._data for one in variables):
             layers = getattr(data.dask, "layers", {}) if is_dasks(data) else {}
             yield from layers.values() or _holders_in(data)
@@ -71,15 +105,23 @@ def _holders_in(value: Any) -> Iterator[object]:
         yield from _holders_in([getattr(value, name, None) for name in OPERANDS])
 
 
+def marks_in(value: Any) -> list[Origin | PastRead]:
+    return marks_of(_holders_in(value)) if are_any_held() else []
+
+
 def origins_in(value: Any) -> list[Origin]:
-    return origins_of(_holders_in(value)) if are_any_held() else []
+    return [one for one in marks_in(value) if isinstance(one, Origin)]
+
+
+def past_reads_in(value: Any) -> list[PastRead]:
+    return [one for one in marks_in(value) if isinstance(one, PastRead)]
 
 
 def _by_id(value: Any) -> dict[int, object]:
     return {id(holder): holder for holder in _holders_in(value)}
 
 
-def mark(result: Any, origins: list[Origin], operands: Any = ()) -> None:
+def mark(result: Any, origins: Sequence[Origin | PastRead], operands: Any = ()) -> None:
     """What the result shares with its operands stays as it was."""
     shared = _by_id(operands)
     for key, holder in _by_id(result).items():
@@ -90,5 +132,8 @@ def mark(result: Any, origins: list[Origin], operands: Any = ()) -> None:
 def make_programs_own(data: Any) -> None:
     """Its variables keep their memory, but no longer lead to its owner, which has the origins."""
     for variable in variables_of(data):
-        if isinstance(variable._data, np.ndarray) and origins_in(variable):
+        if isinstance(variable._data, np.ndarray) and marks_in(variable):
             variable.data = np.lib.stride_tricks.as_strided(variable.data)
+    indexed = [one for one in variables_of(data) if isinstance(one._data, ExplicitlyIndexed)]
+    for holder in _holders_in([indexed, _indexes_of(data)]):  # Others may share these.
+        drop_marks(holder)

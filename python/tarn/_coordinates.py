@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tarn import _native
+from tarn._stored_times import with_plain_zone
 
 MONTHS = re.compile(r"^\s*(month|year)s?\s", re.IGNORECASE)
 TIME_UNITS = re.compile(r"\ssince\s|^(day|hour|minute|(milli|micro|nano)?second)s$", re.IGNORECASE)
@@ -69,6 +70,7 @@ class Coordinate(NamedTuple):
             values, meaning = np.array(_native.convert_times(values.tolist(), *units)), days
         elif " since " not in meaning["units"]:
             del meaning["calendar"]
+        meaning["units"] = with_plain_zone(meaning["units"])
         numbers = xr.Dataset({"times": ("times", values, meaning)})
         return xr.decode_cf(numbers, decode_timedelta=True)["times"].values
 
@@ -129,6 +131,9 @@ def are_same(given: Coordinate, wanted: Coordinate, within: np.timedelta64 = EXA
 def _are_same_numbers(first: NDArray[Any], second: NDArray[Any], scale_factor: Any) -> bool:
     """Libraries differ in which cells they take for missing, and in how they round packed ones."""
     known = ~(np.isnan(first) | np.isnan(second))
+    only_first, only_second = (not np.isnan(one[~known]).all() for one in (first, second))
+    if (only_first and only_second) or ((only_first or only_second) and not known.any()):
+        return False  # The stricter library misses every cell that the other does, but not all.
     first, second = first[known], second[known]
     if first.dtype.kind == second.dtype.kind == "f":
         narrower = min(first.dtype, second.dtype)

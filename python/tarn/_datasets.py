@@ -1,5 +1,6 @@
 """xarray's objects over values that stay on the cluster."""
 
+import functools
 from collections.abc import Callable, Hashable, Mapping
 from typing import Any, Literal, TypeVar
 
@@ -9,10 +10,10 @@ import xarray as xr
 from tarn import _native
 from tarn._array import Array, open
 from tarn._attributes import native_attributes, native_numbers
-from tarn._carrying import origins_in
+from tarn._carrying import origins_in, past_reads_in
 from tarn._chunking import fill, wrap_chunk
 from tarn._early_reads import wrap_operations
-from tarn._errors import Error
+from tarn._errors import Conflict, Error
 from tarn._foreign_code import wrap_foreign_calls
 from tarn._growing import append_to
 from tarn._indexers import wrap_indexing
@@ -20,6 +21,7 @@ from tarn._lazy import LazyArray, is_dasks, lazy
 from tarn._members import keep_other_variables, split
 from tarn._near_times import wrap_alignment
 from tarn._origins import natives, refuse_two_instants, waive_origins
+from tarn._replacing import blame, check_past_reads, check_sources_keep_names
 from tarn._sharing import wrap_variables
 from tarn._staging import add_computed
 from tarn._time_variables import (
@@ -30,10 +32,11 @@ from tarn._time_variables import (
     keep_on_cluster,
 )
 from tarn._together import wrap_xarray
-from tarn._transactions import needed_by_step, own_step, saved_alone
+from tarn._transactions import needed_by_step, own_step, saved_alone, unremembered
 from tarn._xarray import ENCODING, RESOLUTION, UNLISTED, members_of, merged
 
 Labelled = TypeVar("Labelled", xr.Dataset, xr.DataArray)
+FEW_ROWS = 100
 
 wrap_xarray()
 wrap_indexing()
@@ -72,7 +75,7 @@ def _dataset_of(members: list[Array], **options: Any) -> xr.Dataset:
         values = lazy(member).reshape(variable.shape)
         variable.encoding.pop("dtype", None)  # After `a /= 30`, xarray would still write integers.
         if variable.dtype.kind in "mMO":
-            keep_on_cluster(variable, values, member.name)
+            unremembered(functools.partial(keep_on_cluster, variable, values, member.name))
         else:
             variable.data = values.astype(bool) if variable.dtype == bool else values
     return dataset
@@ -113,7 +116,7 @@ def save(
         members = {name: (data.to_dataset(name=key), key)}
         return _save(members, mode, append_dim, lambda all: all[key])
     folder = name.removesuffix("/") + "/"
-    if mode == "w" and _native.exists(name):
+    if (mode == "w" or append_dim is not None) and _native.exists(name):
         raise ValueError(
             f"{name!r} is an array, and a Dataset would go under {folder!r} and leave it as it is. "
             f"Save one of its variables, or give the prefix that the array is under"
@@ -139,21 +142,34 @@ def _save(
 
     def add(made: _native.Unpublished, reads: _native.ReadSet) -> Labelled:
         for name in members:
+            _native.refuse_anothers_name(name)
             if mode != "w" and _native.exists(name):
                 raise Error(
                     f'{name!r} already exists. Choose another name, or give mode="w" to replace it'
                 )
         reads.note_origins(origins)
-        grows = append_dim is not None
-        arrays = [
-            _new_array(_ready_to_grow(dataset, key, append_dim) if grows else dataset, key, name)
+        ready = {
+            name: (dataset if append_dim is None else _ready_to_grow(dataset, key, append_dim), key)
             for name, (dataset, key) in members.items()
-        ]
+        }
         try:
+            replaced = made.replace(list(members), reads) if mode == "w" else []
+            growing = [] if append_dim is None else list(members)
+            for old in replaced:
+                dataset, key = ready[old.name]
+                if append_dim is None and _goes_on_growing(old, dataset[key]):
+                    growing.append(old.name)
+                    ready[old.name] = _with_lasting_units(dataset, dataset[key].dims[0]), key
+            arrays = {name: _new_array(*one, name) for name, one in ready.items()}
             saved = {one for dataset, _ in members.values() for one in dataset.variables}
-            for old in made.replace(list(members), reads) if mode == "w" else []:
-                keep_other_variables(old, arrays[list(members).index(old.name)], saved)
-            return opened(add_computed(made, arrays, fill, grows))
+            for old in replaced:
+                keep_other_variables(old, arrays[old.name], saved)
+            read_in_step = {one.name for one in reads.origins()} if step else set()
+            added = add_computed(made, list(arrays.values()), fill, growing)
+            check_sources_keep_names(replacing, reads)
+            for name, values in replacing.items():
+                check_past_reads(values, name, reads, name in read_in_step)
+            return opened(added)
         except BaseException:
             made.discard()  # It may hold a part of this save, so a step can't go on.
             raise
@@ -174,12 +190,20 @@ def _save(
         for origin in origins:  # Other threads may have computed them.
             if origin.name in members:
                 origin.waive()
+        for read in past_reads_in(members):
+            read.is_waived |= read.name in members
 
+    replacing = {name: all.variables[key] for name, (all, key) in members.items() if mode == "w"}
     refuse_two_instants(origins_in(members))
     step, origins = own_step(), natives(origins_in(members))
     if append_dim is not None and (len(members) > 1 or step):
         raise ValueError("arrays grow one at a time, and outside a step. Append each by itself")
-    result = add(step.made, step.reads) if step else saved_alone(save_alone)
+    try:
+        result = add(step.made, step.reads) if step else saved_alone(save_alone)
+    except Conflict:
+        for name, values in replacing.items():
+            blame(values, name)
+        raise
     if step:
         step.once_saved.append(waive)
     elif not isinstance(result, Array):  # An append leaves the array its name.
@@ -190,7 +214,19 @@ def _save(
 def _ready_to_grow(dataset: xr.Dataset, key: Hashable, dim: Hashable) -> xr.Dataset:
     if dataset[key].dims[:1] != (dim,) or dataset[key].ndim > 4:
         raise ValueError(f"an array that grows has up to four axes, and {dim!r} must be the first")
-    ready = dataset.copy(deep=False) if is_dasks(dataset[key].data) else dataset.compute()
+    return _with_lasting_units(dataset if is_dasks(dataset[key].data) else dataset.compute(), dim)
+
+
+def _goes_on_growing(old: _native.Handle, new: xr.DataArray) -> bool:
+    """A short array may have the blocks of one that grows by chance, which suit no long one."""
+    shape = old.growing_shape
+    if not shape or new.ndim != len(shape) or new.dims[0] != old.dimensions[0]:
+        return False
+    return len(new) <= max(shape[0], FEW_ROWS) or (shape[0] != 1 and [*new.shape[1:]] == shape[1:])
+
+
+def _with_lasting_units(dataset: xr.Dataset, dim: Hashable) -> xr.Dataset:
+    ready = dataset.copy(deep=False)
     for variable in ready.variables.values():
         if dim in variable.dims and holds_times(variable) and variable.dtype.kind != "m":
             variable.encoding.setdefault("units", "seconds since 1970-01-01")  # For any to come.
@@ -227,7 +263,7 @@ def _new_array(dataset: xr.Dataset, key: Hashable, name: str) -> tuple[Any, ...]
     others = [str(one) for one in main.coords if one not in main.dims]
     if others := [one for one in others if not UNLISTED.search(one)]:
         attributes["coordinates"] = " ".join(others)
-    given = dict(dataset.drop_vars(key).variables)
+    given = {label: _storable(one) for label, one in dataset.drop_vars(key).variables.items()}
     known = {label: one for label, one in given.items() if not isinstance(one.data, LazyArray)}
     given.update(_as_numbers(known))
     for label, variable in known.items():
@@ -247,6 +283,13 @@ def _new_array(dataset: xr.Dataset, key: Hashable, name: str) -> tuple[Any, ...]
         labels,
         native_attributes(dataset.attrs),
     )
+
+
+def _storable(label: xr.Variable) -> xr.Variable:
+    """The intervals that `groupby_bins` gives become text, such as "(0, 90]"."""
+    if label.dtype.kind == "O" and label.size and hasattr(label.values.flat[0], "closed_left"):
+        return xr.Variable(label.dims, np.asarray(label.values, object).astype(str), label.attrs)
+    return label
 
 
 def _numbers_for(variable: xr.Variable, name: str) -> xr.Variable:

@@ -6,19 +6,23 @@ What it computes in the program remembers where they came from.
 
 import functools
 import importlib.util
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 import numpy as np
+import pandas as pd
 import xarray as xr
 from xarray.core import accessor_dt
+from xarray.core.indexes import PandasIndex, PandasMultiIndex
+from xarray.core.indexing import PandasIndexingAdapter
 
 from tarn import _native
-from tarn._carrying import depending, mark, origins_in
+from tarn._carrying import depending, mark, marks_in, origins_in
 from tarn._engine_cache import CurrentCache
-from tarn._lazy import LazyArray, lazy
+from tarn._lazy import LazyArray, is_dasks, lazy
 from tarn._origins import Origin, natives, refuse_two_instants
-from tarn._transactions import at_one_instant, open_computation
+from tarn._past_reads import PastRead
+from tarn._transactions import at_one_instant, open_computation, origins_from
 
 OPERATIONS = """__getitem__ _binary_op _unary_op broadcast_equals cumulative_integrate curvefit diff
     differentiate drop_isel drop_sel dropna equals groupby groupby_bins identical integrate interp
@@ -28,7 +32,7 @@ OPERATIONS = """__getitem__ _binary_op _unary_op broadcast_equals cumulative_int
 COPYING = """_getitem_with_mask _stack_once _to_numeric _unravel_argminmax _unstack_once
     _unstack_once_full chunk coarsen coarsen_reshape rank rolling_window set_dims""".split()
 IN_PLACE = "__setitem__", "_inplace_binary_op"
-OF_DATES = "_get_date_field", "_round_field"
+OF_DATES = "_get_date_field", "_round_field", "_strftime"
 # Of the objects that `groupby`, `resample`, `weighted`, `coarsen` and `rolling` give.
 REDUCTIONS = """_binary_op all any argmax argmin count cumprod cumsum first last max mean median min
     prod quantile reduce std sum sum_of_squares sum_of_weights var""".split()
@@ -47,12 +51,6 @@ def _resting_on(result: Any, reads: _native.ReadSet) -> Any:
     return depending(result, lambda values: values.resting_on(reads))
 
 
-def _origins_of(reads: _native.ReadSet) -> list[Origin]:
-    computation, by_array = open_computation(), {one.id: one for one in reads.origins()}
-    assert computation is not None
-    return [computation.copied.get(key) or Origin(one) for key, one in by_array.items()]
-
-
 def _is_programs_code(argument: Any) -> bool:
     if isinstance(argument, functools.partial):
         return any(map(_is_programs_code, (argument.func, *argument.args)))
@@ -66,7 +64,7 @@ def reading_early(
 ) -> Callable[..., Any]:
     @functools.wraps(operation)
     def wrapper(*arguments: Any, **options: Any) -> Any:
-        def pass_on(origins: list[Origin], result: Any) -> None:
+        def pass_on(origins: Sequence[Origin | PastRead], result: Any) -> None:
             mark(arguments[0], origins) if is_in_place else mark(result, origins, operands)
 
         def work() -> Any:
@@ -75,15 +73,16 @@ def reading_early(
             return operation(*arguments, **options)
 
         def resting_on(result: Any, reads: _native.ReadSet) -> Any:
-            pass_on(_origins_of(reads), result)
+            pass_on(origins_from(reads), result)
             return result if is_in_place else _resting_on(result, reads)
 
         operands, is_outermost = (arguments, options), open_computation() is None
         is_pure = may_repeat and not any(map(_is_programs_code, (*arguments, *options.values())))
         result = at_one_instant(work, resting_on, is_pure)
-        if given := origins_in(operands):
-            pass_on(given, result)
-            if is_outermost and not is_in_place:
+        if marks := marks_in(operands):
+            pass_on(marks, result)
+            given = [one for one in marks if isinstance(one, Origin)]
+            if given and is_outermost and not is_in_place:
                 result = depending(result, lambda values: values.with_origins(natives(given)))
         refuse_two_instants(origins_in(arguments[0] if is_in_place else result))
         return result
@@ -120,7 +119,7 @@ def _copying(method: Callable[..., Any]) -> Callable[..., Any]:
         if data is None and isinstance(self._data, CurrentCache):
             data = self._data.copied(deep)
         result = method(self, deep, data, **options)
-        if deep and data is None and (origins := origins_in(self)):
+        if deep and data is None and (origins := marks_in(self)):
             mark(result, origins, self)
         return result
 
@@ -150,6 +149,44 @@ def _joining(concat: Callable[..., Any]) -> Callable[..., Any]:
     return reading_early(wrapper, may_repeat=False)
 
 
+def _indexing(make: Callable[..., Any]) -> Callable[..., Any]:
+    """However an index is asked for, it reads its values at once."""
+
+    def is_of_cluster(value: Any) -> bool:
+        if isinstance(value, dict):
+            return any(map(is_of_cluster, value.values()))
+        data = value._data if isinstance(value, xr.Variable) else value
+        if isinstance(data, PandasIndexingAdapter):
+            return False
+        return isinstance(data, LazyArray | CurrentCache) or is_dasks(data) or bool(marks_in(data))
+
+    @functools.wraps(make)
+    def wrapper(first: Any, /, *arguments: Any, **options: Any) -> Any:
+        def made(*arguments: Any, **options: Any) -> Any:
+            index = make(first, *arguments, **options)
+            return first if index is None else index  # `__init__` gives nothing.
+
+        if not any(map(is_of_cluster, (*arguments, *options.values()))):
+            return make(first, *arguments, **options)
+        result = reading_early(made)(*arguments, **options)
+        return None if result is first else result
+
+    return wrapper
+
+
+def _copying_dates(make: Callable[..., Any]) -> Callable[..., Any]:
+    """An index of cftime's dates never shares its memory."""
+
+    @functools.wraps(make)
+    def wrapper(kind: type, data: Any, *arguments: Any, **options: Any) -> Any:
+        index = make(kind, data, *arguments, **options)
+        if isinstance(data, pd.Index | np.ndarray) and (marks := marks_in(data)):
+            mark(index, marks)
+        return index
+
+    return wrapper
+
+
 def _wrap(kind: type, name: str) -> None:
     method = reading_early(getattr(kind, name), name not in IN_PLACE, name in IN_PLACE)
     # It may have been inherited, and is pickled by this name.
@@ -174,6 +211,11 @@ def wrap_operations() -> None:
         setattr(xr.Variable, name, property(reading_early(getattr(xr.Variable, name).fget)))
     for name in OF_DATES:
         setattr(accessor_dt, name, reading_early(getattr(accessor_dt, name)))
+    for kind in PandasIndex, PandasMultiIndex:
+        make = vars(kind)["from_variables"].__func__
+        setattr(kind, "from_variables", classmethod(_indexing(make)))
+    setattr(xr.IndexVariable, "__init__", _indexing(xr.IndexVariable.__init__))
+    setattr(xr.CFTimeIndex, "__new__", staticmethod(_copying_dates(xr.CFTimeIndex.__new__)))
     setattr(xr.Variable, "_copy", _copying(xr.Variable._copy))
     setattr(xr.Variable, "_replace", _replacing(xr.Variable._replace))
     setattr(xr.Variable, "concat", classmethod(_joining(vars(xr.Variable)["concat"].__func__)))

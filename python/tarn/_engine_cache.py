@@ -12,7 +12,7 @@ from xarray.backends import BackendArray
 from xarray.core import indexing
 
 from tarn import _native
-from tarn._origins import Origin, add_origins, origins_of, owner_of
+from tarn._origins import Origin, add_origins, marks_of, natives, origins_of, owner_of
 from tarn._transactions import (
     Computation,
     at_one_instant,
@@ -30,6 +30,12 @@ def _stored_under(wrapper: Any) -> Any:
     while wrapper is not None and not isinstance(wrapper, BackendArray):
         wrapper = getattr(wrapper, "array", None)
     return wrapper
+
+
+def is_still_stored(data: Any) -> bool:
+    """Whether a variable's values will be read from the cluster when they are used."""
+    stored = data._stored_in_use() if isinstance(data, CurrentCache) else _stored_under(data)
+    return hasattr(stored, "note_read")
 
 
 def checksum_of_values(values: NDArray[Any]) -> int:
@@ -61,7 +67,7 @@ class CurrentCache(indexing.MemoryCachedArray):
     program has edited it or forked, or outside a step if the array is gone.
     """
 
-    __slots__ = ("_copy",)
+    __slots__ = ("_copy", "__weakref__")
 
     def __init__(self, array: Any, copy: _Copy | None = None) -> None:
         super().__init__(array)
@@ -69,17 +75,22 @@ class CurrentCache(indexing.MemoryCachedArray):
 
     def copied(self, deep: bool) -> "CurrentCache":
         if not deep:
-            return CurrentCache(self.array, self._copy)
+            return self.passed_on(CurrentCache(self.array, self._copy))
         self._stored_in_use()
-        other = CurrentCache(self.array)
+        other = self.passed_on(CurrentCache(self.array))
         if isinstance(self.array, indexing.NumpyIndexingAdapter):
             other.array = indexing.NumpyIndexingAdapter(values := self.array.array.copy())
-            add_origins(values, origins_of([owner_of(self.array.array)]))
+            add_origins(values, marks_of([owner_of(self.array.array)]))
         elif self._copy:
             other._adopt(_Copy(self.get_duck_array().copy(), self._copy.origin))
         else:
             other.array = deepcopy(self.array)
         return other
+
+    def passed_on(self, part: "CurrentCache") -> "CurrentCache":
+        """Its own origins are those of the places that were selected."""
+        add_origins(part, marks_of([self]))
+        return part
 
     def _stored_in_use(self) -> Any:
         stored = _stored_under(self.array)
@@ -101,6 +112,7 @@ class CurrentCache(indexing.MemoryCachedArray):
     def _values_of(self, stored: Any) -> NDArray[Any]:
         computation, identity = open_computation(), stored.array._handle.id
         assert computation is not None
+        computation.reads.note_origins(natives(origins_of([self])))
         if (copy := self._copy) is None or not copy.can_serve(computation, stored):
             computation.gives_origins = True
             values = np.asarray(self.array)
@@ -135,7 +147,8 @@ def _wrap(name: str) -> None:
             self.get_duck_array()
             if self._copy:
                 self._adopt(self._copy)
-        return method(self, *arguments)
+        result = method(self, *arguments)
+        return self.passed_on(result) if isinstance(result, CurrentCache) else result
 
     setattr(CurrentCache, name, wrapper)
 

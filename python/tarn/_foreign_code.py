@@ -3,15 +3,17 @@
 import copy
 import functools
 import inspect
+import operator
 import sys
 from collections.abc import Callable
 from typing import Any
 
 import numpy as np
 import xarray as xr
+from xarray.core import indexing
 
 from tarn._early_reads import reading_early
-from tarn._lazy import LazyArray, is_implemented
+from tarn._lazy import LazyArray, is_implemented, lazy
 from tarn._together import settled
 
 # Every call of apply_ufunc comes to these, under whatever name the program has imported it.
@@ -45,6 +47,11 @@ def _rolling(method: Callable[..., Any]) -> Callable[..., Any]:
     def wrapper(self: Any, /, *arguments: Any, **options: Any) -> Any:
         call = signature.bind(self, *arguments, **options)
         if isinstance(self.obj.variable._data, LazyArray):
+            is_mean = getattr(call.arguments["rolling_agg_func"], "__name__", "") == "_mean"
+            if is_mean and self.obj.dtype.kind in "biu":
+                # Older versions divide by a count of the values' own type, which may not hold it.
+                call.arguments["self"] = floats = copy.copy(self)
+                floats.obj = self.obj.astype(float)
             for name in call.arguments.keys() & {"bottleneck_move_func", "numbagg_move_func"}:
                 call.arguments[name] = None
         return method(*call.args, **call.kwargs)
@@ -52,15 +59,27 @@ def _rolling(method: Callable[..., Any]) -> Callable[..., Any]:
     return wrapper
 
 
-def _averaging(method: Callable[..., Any]) -> Callable[..., Any]:
-    """Older versions divide by a count of the values' own type, which may not hold it."""
+def _masking(create: Callable[..., Any]) -> Callable[..., Any]:
+    """xarray's mask of the labels that are missing would be as large as the result."""
 
-    @functools.wraps(method)
-    def wrapper(self: Any, /, *arguments: Any, **options: Any) -> Any:
-        if isinstance(self.obj.variable._data, LazyArray) and self.obj.dtype.kind in "biu":
-            self = copy.copy(self)
-            self.obj = self.obj.astype(float)
-        return method(self, *arguments, **options)
+    @functools.wraps(create)
+    def wrapper(indexer: Any, shape: Any, data: Any = None) -> Any:
+        if not isinstance(data, LazyArray) or isinstance(indexer, indexing.BasicIndexer):
+            return create(indexer, shape, data)
+        parts = indexer.tuple
+        if isinstance(indexer, indexing.OuterIndexer):
+            single = [np.array(one) for one in parts if np.isscalar(one)]
+            axes = [one for one in parts if not np.isscalar(one)]
+            places = single + [
+                one.reshape(-1, *[1] * (len(axes) - axis - 1))
+                for axis, one in enumerate(axes)
+                if not isinstance(one, slice)
+            ]
+        else:  # The axes of its slices come last.
+            added = [None for one in parts if isinstance(one, slice)]
+            places = [one[(..., *added)] for one in parts if not isinstance(one, slice)]
+        masks = [lazy(one == -1) for one in places if (one == -1).any()]
+        return np.broadcast_to(functools.reduce(operator.or_, masks, lazy(False)), data.shape)
 
     return wrapper
 
@@ -87,5 +106,5 @@ def wrap_foreign_calls() -> None:
     windows = type(xr.DataArray([0], dims="x").rolling(x=1))
     for name in vars(windows).keys() & ROLLERS:
         setattr(windows, name, _rolling(getattr(windows, name)))
-    setattr(windows, "mean", _averaging(windows.mean))
+    setattr(indexing, "create_mask", _masking(indexing.create_mask))
     setattr(xr.Dataset, "unstack", _unstacking(xr.Dataset.unstack))

@@ -10,7 +10,7 @@ from tarn import _native
 from tarn._array import open as open_array
 from tarn._attributes import attributes_of, native_attributes, numbers_of
 from tarn._coordinates import Coordinate, are_same
-from tarn._xarray import COPIED, UNLISTED, checksum_of, merged
+from tarn._xarray import COPIED, IS_ARRAY, UNLISTED, checksum_of, merged
 
 # The attributes that name other variables. What the first ones name means nothing by itself.
 OUTLINES = "bounds", "climatology", "grid_mapping"
@@ -41,7 +41,7 @@ def split(
 ) -> dict[Hashable, xr.Dataset]:
     """The variables that become arrays, each with its labels. Between them they have all.
 
-    A formula's term, such as the surface pressure, is both, unless there can be only one array.
+    A formula's term, such as the surface pressure, is an array unless there can be only one.
     """
     data = whole.copy(deep=False)
     for variable in data.variables.values():  # decode_coords="all" moves them to the encoding.
@@ -67,18 +67,40 @@ def split(
         raise ValueError("the Dataset has no data variable, and only those become arrays")
     first = next(iter(members))
     members[first] = data[[*members[first].variables, *left]]
-    return members
+    return {
+        key: _without_arrays(part, key, () if grows else members, folder)
+        for key, part in members.items()
+    }
+
+
+def _without_arrays(
+    part: xr.Dataset, key: Hashable, members: Container[Hashable], folder: str
+) -> xr.Dataset:
+    """A copy of a term that is an array would get out of date, so only a mark is kept of it."""
+    terms = set().union(
+        *(_named_in(one.attrs, ("formula_terms",)) for one in part.variables.values())
+    )
+    for term in terms - {key, *part.coords}:
+        is_array = term in members or (
+            term not in part.variables and _native.exists(f"{folder}{term}")
+        )
+        if is_array:
+            part = part.assign({term: xr.Variable((), np.int8(0), {IS_ARRAY: 1})})
+    return part
 
 
 def _variables_among(field: "_native.Field") -> list[str]:
-    """The labels that a Dataset shows as variables in their own right."""
-    attributes, labels, file_attributes, *_ = field
+    """The labels that a Dataset shows, and a DataArray of the array's own values doesn't."""
+    attributes, labels, file_attributes, axes, _ = field
     described = attributes, file_attributes, *(own for *_, own in labels.values())
     named = set().union(*(_named_in(one, (*OUTLINES, "coordinates")) for one in described))
+    outlines = set().union(*(_named_in(one, OUTLINES) for one in described))
+    used = {*axes, *(dim for key in labels if key in outlines for dim in labels[key][0])}
     return [
         key
         for key, (dims, *_) in labels.items()
-        if key not in named and key not in dims and not UNLISTED.search(key)
+        if (key not in named and key not in dims and not UNLISTED.search(key))
+        or (key not in outlines and not used.issuperset(dims))
     ]
 
 

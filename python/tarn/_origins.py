@@ -8,13 +8,14 @@ import contextlib
 import itertools
 import threading
 import weakref
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
 import numpy as np
 
 from tarn import _native
 from tarn._errors import Conflict, Error
+from tarn._past_reads import PastRead, note_own_change, waive_past_reads
 
 _ticks = itertools.count()
 
@@ -40,7 +41,7 @@ class Origin:
 
 
 _noted = _Noted()
-_by_holder: dict[int, list[Origin]] = {}
+_by_holder: dict[int, list[Origin | PastRead]] = {}
 _latest_states = weakref.WeakValueDictionary[int, State]()
 _states_lock = threading.Lock()
 
@@ -65,6 +66,7 @@ def are_any_held() -> bool:
 
 def waive_origins(name: str) -> None:
     """This thread has itself taken the name from its array."""
+    waive_past_reads(name)
     for origin in _noted.by_name.pop(name, ()):
         origin.native.waive()
 
@@ -77,6 +79,7 @@ def own_write() -> _native.OwnWrite | None:
 @contextlib.contextmanager
 def writing_to(array: _native.Handle) -> Iterator[None]:
     """A thread knows of its own write, so its origins go on from there if that is the only one."""
+    note_own_change(array)
     held = [one for one in _noted.by_name.get(array.name, ()) if one.native.id == array.id]
     current: list[State] = []
     with contextlib.suppress(Error):  # They will conflict, but the write needs none of this.
@@ -104,10 +107,13 @@ def owner_of(values: Any) -> Any:
     return values
 
 
-def _earliest(origins: Iterable[Origin]) -> list[Origin]:
-    """For each state."""
-    latest_first = sorted(origins, key=lambda one: -one.tick)
-    return list({one.state: one for one in latest_first if not one.native.is_waived}.values())
+def _earliest(all: Iterable[Origin | PastRead]) -> list[Origin | PastRead]:
+    """An origin for each state, and a past read for each array."""
+    kept: dict[object, Origin | PastRead] = {}
+    for one in sorted(all, key=lambda one: -one.tick):
+        if not (one.is_waived if isinstance(one, PastRead) else one.native.is_waived):
+            kept[(one.name, one.is_overwritten) if isinstance(one, PastRead) else one.state] = one
+    return list(kept.values())
 
 
 def refuse_two_instants(origins: list[Origin]) -> None:
@@ -124,20 +130,29 @@ def refuse_two_instants(origins: list[Origin]) -> None:
         reads.confirm()
 
 
-def origins_of(holders: Iterable[object]) -> list[Origin]:
+def marks_of(holders: Iterable[object]) -> list[Origin | PastRead]:
     return _earliest(one for holder in holders for one in _by_holder.get(id(holder), ()))
+
+
+def origins_of(holders: Iterable[object]) -> list[Origin]:
+    return [one for one in marks_of(holders) if isinstance(one, Origin)]
+
+
+def drop_marks(holder: object) -> None:
+    if id(holder) in _by_holder:
+        _by_holder[id(holder)] = []
 
 
 def _forget(key: int) -> None:
     _by_holder.pop(key, None)
 
 
-def add_origins(holder: object, origins: list[Origin]) -> None:
+def add_origins(holder: object, origins: Sequence[Origin | PastRead]) -> None:
     if not origins:
         return
     if id(holder) not in _by_holder:
         weakref.finalize(holder, _forget, id(holder))
-    _by_holder[id(holder)] = _earliest([*origins_of([holder]), *origins])
+    _by_holder[id(holder)] = _earliest([*_by_holder.get(id(holder), ()), *origins])
 
 
 def natives(origins: Iterable[Origin]) -> list[_native.Origin]:

@@ -7,10 +7,11 @@ from typing import Any
 
 import numpy as np
 import xarray as xr
+from xarray.core.indexing import PandasIndexingAdapter
 
 from tarn._lazy import LazyArray
 from tarn._lazy.times import in_unit_of
-from tarn._origins import origins_of, owner_of
+from tarn._origins import marks_of, owner_of
 
 
 def _plain(value: Any) -> Any:
@@ -61,7 +62,11 @@ def wrap_variables() -> None:
     @functools.wraps(values.fget)
     def read(self: xr.Variable) -> Any:
         found = values.fget(self)
-        if isinstance(found, np.ndarray) and origins_of([owner_of(found)]):
+        # xarray's own `data` comes here for an index.
+        is_numpys = isinstance(found, np.ndarray) and not isinstance(
+            self._data, PandasIndexingAdapter
+        )
+        if is_numpys and marks_of([owner_of(found)]):
             return np.lib.stride_tricks.as_strided(found)  # These are the program's own.
         is_copy = isinstance(self._data, LazyArray) and isinstance(found, np.ndarray)
         return found.view(ReadValues) if is_copy and found.ndim else found

@@ -26,6 +26,10 @@ def unmasked(value: Any) -> NDArray[Any]:
     is_nested = isinstance(value, Sequence) and not isinstance(value, memoryview)
     if is_nested and not all(map(np.isscalar, value)):
         value = [unmasked(item) for item in value]
+    if getattr(type(value), "__dask_graph__", None) and value.__dask_graph__() is not None:
+        # Its `__array__` would drop the masks of its chunks.
+        chunks = value.data if hasattr(value, "dims") else value
+        value = chunks.compute() if hasattr(chunks, "compute") else chunks
     given = np.asanyarray(value)
     if np.ma.is_masked(given):
         return np.where(np.ma.getmaskarray(given), np.nan, np.ma.getdata(given))

@@ -4,7 +4,7 @@ import contextlib
 import functools
 import math
 import uuid
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from typing import Any
 
 from xarray.backends.common import ArrayWriter
@@ -28,22 +28,18 @@ def add_computed(
     made: _native.Unpublished,
     arrays: Sequence[tuple[Any, ...]],
     fill: Fill,
-    grows: bool = False,
+    growing: Collection[str] = (),
 ) -> list[Array]:
     """Each is as `_native.NewArray`, but its values are a LazyArray or one of Dask's arrays."""
     check_lent_copies()
     chunked = {name: values for name, values, *_ in arrays if is_dasks(values)}
     filled = {
-        name: Array(made.reserve(name, stored_type(values.dtype), stacked(values.shape), grows))
-        for name, values, *_ in arrays
-        if grows or name in chunked
+        name: Array(made.reserve(name, stored_type(one.dtype), stacked(one.shape), name in growing))
+        for name, one in chunked.items()
     }
     if chunked:
         assert fill
         fill(list(chunked.values()), [filled[name] for name in chunked])
-    for name, values, *_ in arrays:
-        if grows and name not in chunked:
-            filled[name][...] = values.read()
     native = []
     for name, values, shape, dims, attributes, labels, file_attributes in arrays:
         stored = lazy(filled[name]) if name in filled else values.reshape(stacked(values.shape))
@@ -52,7 +48,7 @@ def add_computed(
             for key, (*axes, one, own) in labels.items()
         }
         native.append((name, stored.expression, shape, dims, attributes, labels, file_attributes))
-    return [Array(handle) for handle in made.add(native)]
+    return [Array(handle) for handle in made.add(native, list(growing))]
 
 
 @contextlib.contextmanager

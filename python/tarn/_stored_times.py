@@ -29,8 +29,10 @@ def calendar_in(attributes: Mapping[Any, Any]) -> str:
 
 
 def with_plain_zone(units: str) -> str:
-    """pandas reads "UTC+3" with the other sign, and a zone with no sign as the time of day."""
-    form = r"(.* since +[\d-]+(?:[ T]+\d+:[\d:.]+)?)(?: *(?:utc|gmt) *([+-])| +)(\d\d?):?(\d\d)? *"
+    """pandas reads "UTC+3" with the other sign, and a zone with no sign as the time of day. cftime
+    ignores one whose hour has a single digit.
+    """
+    form = r"(.* since +-?\d+-\d+-\d+(?:[ T]+\d+:[\d:.]+)?)(?: *(?:utc|gmt)? *([+-])| +)(\d\d?):?(\d\d)? *"
     if not (parts := re.fullmatch(form, units, re.IGNORECASE)):
         return units
     if ":" not in parts[1] and not parts[2]:
@@ -58,7 +60,9 @@ def scale_in(attributes: Mapping[Any, Any]) -> tuple[Any, Any] | None:
     return np.datetime64(round(zero), "us"), np.timedelta64(1, code)
 
 
-def as_stored(times: NDArray[Any], attributes: Mapping[str, Any], name: str) -> NDArray[Any]:
+def as_stored(
+    times: NDArray[Any], attributes: Mapping[str, Any], name: str, dtype: np.dtype[Any]
+) -> NDArray[Any]:
     """The numbers that stand for these times in the variable `name`, with NaN for NaT."""
     scale = scale_in(attributes)
     if scale is None or scale[0].dtype.kind != times.dtype.kind:
@@ -71,10 +75,15 @@ def as_stored(times: NDArray[Any], attributes: Mapping[str, Any], name: str) -> 
         spans = np.where(is_missing, zero, times) - zero
     counts = spans // unit
     if not np.all((zero + counts * unit == times) | is_missing):
-        raise ValueError(
-            f"{name!r} is in {attributes['units']}, and these times are not whole numbers of "
-            f"those. Round them, or give numbers"
-        )
+        fractions = (counts + (spans - counts * unit) / unit).astype(dtype)
+        rest = (fractions.astype(float) - counts) * (unit / np.timedelta64(1, "ns"))
+        wanted = (times - (zero + counts * unit)) / np.timedelta64(1, "ns")
+        if not np.all((rest == wanted) | is_missing):
+            raise ValueError(
+                f"{name!r} holds {dtype} {attributes['units']}, which would round these times, as "
+                f"they are not whole numbers of those. Round them, or give numbers"
+            )
+        counts = fractions.astype(float)
     if is_missing.any() and (abs(counts) > 2**53).any():
         raise ValueError(f"{name!r} can't hold a missing time beside times as fine as these")
     return np.where(is_missing, np.nan, counts) if is_missing.any() else np.asarray(counts)

@@ -5,20 +5,24 @@ import functools
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any
 
+import numpy as np
 import xarray as xr
 
 from tarn import _native
 from tarn._carrying import (
     chunked_in,
     computed_in,
+    has_programs_values,
     make_programs_own,
+    mark,
     origins_in,
     variables_of,
 )
 from tarn._errors import Conflict
 from tarn._chunking import fill
-from tarn._lazy import MOST_IMPLICIT_BYTES, LazyArray, read_together
+from tarn._lazy import MOST_IMPLICIT_BYTES, LazyArray, is_dasks, read_together
 from tarn._origins import natives, refuse_two_instants
+from tarn._past_reads import PastRead, first_reads
 from tarn._staging import staged, wrap_writer
 from tarn._transactions import at_one_instant, begin_output, open_computation
 
@@ -40,6 +44,15 @@ def _read_into(computed: Sequence[xr.Variable]) -> None:
         variable.data = values
 
 
+def _mark_loaded(variables: Sequence[tuple[xr.Variable, Any]], reads: list[PastRead]) -> None:
+    """Each comes with the data that it had. A formula may have had older values in it."""
+    firsts = [first for one in reads if (first := first_reads().get(one.name))]
+    for variable, data in variables if reads else ():
+        if isinstance(variable._data, np.ndarray) and not isinstance(data, np.ndarray):
+            is_mixed = (isinstance(data, LazyArray) or is_dasks(data)) and has_programs_values(data)
+            mark(variable, firsts if is_mixed else reads)
+
+
 def _loading(method: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(method)
     def wrapper(self: Any, *arguments: Any, **options: Any) -> Any:
@@ -57,7 +70,10 @@ def _loading(method: Callable[..., Any]) -> Callable[..., Any]:
             for variable, data in unread:
                 variable._data = data
 
+        computations: list[Any] = []
+
         def load() -> Any:
+            computations.append(open_computation())
             unload()
             _note_origins(self)
             if computed:
@@ -71,6 +87,7 @@ def _loading(method: Callable[..., Any]) -> Callable[..., Any]:
             raise
         if open_computation() is None:
             make_programs_own(self)
+            _mark_loaded(unread, computations[-1].past_reads)
         return result
 
     return wrapper

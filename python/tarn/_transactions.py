@@ -20,6 +20,7 @@ from typing import Any, TypeVar
 from tarn import _native
 from tarn._errors import Conflict, Error, OutcomeUnknown
 from tarn._origins import Origin
+from tarn._past_reads import PastRead, first_reads, remember
 
 T = TypeVar("T")
 MOST_TRIES = 4  # Only a fault can make one fail that has its arrays locked.
@@ -92,6 +93,8 @@ class Computation:
         self.gives_origins = False
         self.given: list[Origin] = []  # Those of its operands.
         self.copied: dict[int, Origin] = {}  # Those of the engine's copies that it has used.
+        self.first_reads = first_reads()  # Its chunks may be read on other threads.
+        self.past_reads: list[PastRead] = []  # Its own, once it has ended.
         self.undo = contextlib.ExitStack()  # What is taken back before another try.
         self.staged: dict[int, Any] = {}  # As in tarn._graphs.local_graphs.
 
@@ -306,13 +309,13 @@ def allow_change() -> None:
 
 
 @contextlib.contextmanager
-def _explained(reads: _native.ReadSet) -> Iterator[None]:
+def _explained(reads: _native.ReadSet, kind: type[Exception] = Exception) -> Iterator[None]:
     """A failure may come of a state that never was, or of an array that has been replaced."""
     try:
         yield
     except (Conflict, OutcomeUnknown):
         raise
-    except Exception as error:
+    except kind as error:
         try:
             reads.explain_failure()
         except Conflict as conflict:
@@ -354,14 +357,28 @@ def at_one_instant(
     computation.gives_origins = resting_on is not None
 
     def confirmed() -> T:
-        with contextlib.nullcontext() if resting_on else _explained(computation.reads):
+        with _explained(computation.reads, Error if resting_on else Exception):
             result = work()
         if not computation.has_read:
             return result
         computation.reads.confirm()
+        if not own_step():  # A step checks its own reads.
+            computation.past_reads = remember(computation.reads.origins())
         return resting_on(result, computation.reads) if resting_on else result
 
     return _run(computation, confirmed)
+
+
+def origins_from(reads: _native.ReadSet) -> list[Origin]:
+    """For `resting_on`."""
+    computation, by_array = _computation.get(), {one.id: one for one in reads.origins()}
+    assert computation is not None
+    return [computation.copied.get(key) or Origin(one) for key, one in by_array.items()]
+
+
+def unremembered(work: Callable[[], T]) -> T:
+    """For reads whose values the program never sees."""
+    return work() if _computation.get() else _run(Computation(False, False), work)
 
 
 def saved_alone(work: Callable[[_native.ReadSet], T]) -> T:

@@ -20,8 +20,9 @@ from tarn._attributes import attributes_of, numbers_of
 from tarn._engine_cache import checksum_of_values
 from tarn._errors import Error
 from tarn._lazy import MOST_IMPLICIT_BYTES
+from tarn._past_reads import PastRead
 from tarn._stored_times import refuse_missing_dates, with_plain_zone
-from tarn._transactions import as_chunk, is_called_for_chunk
+from tarn._transactions import as_chunk, at_one_instant, is_called_for_chunk, open_computation
 
 SCHEME = "tarn://"  # With it, xarray does not look for a file of that name when it makes chunks.
 # An array's values are decoded already, whatever its attributes say.
@@ -31,6 +32,8 @@ MEANING = ("units", "calendar", "positive", "grid_mapping_name")
 RESOLUTION = "datetime64_unit"
 # In the encoding of a variable that was stored as a label: the checksum of what that held.
 COPIED = "tarn_label_checksum"
+# It marks a label that only says that a formula's term is an array. See src/files/labels/view.cpp.
+IS_ARRAY = "tarn:is_array"
 # These part the names in the attribute `coordinates`, which so can't list a name that has one.
 UNLISTED = re.compile(r"[\s,]")
 
@@ -51,6 +54,7 @@ class FileLikeArray(BackendArray):
         # Dask names tasks after this object's pickle, which does not change with the values.
         self.opening = uuid.uuid4().hex
         self.is_for_cftime = False
+        self.opened_as = array.name, len(array)
 
     def __getstate__(self) -> dict[str, Any]:
         self.array._note_reads_elsewhere()
@@ -59,12 +63,19 @@ class FileLikeArray(BackendArray):
     def _with_handle(self, work: Callable[[], Any]) -> Any:
         """The handle ends when the program extends the array, or opens it longer."""
         try:
-            return work()
+            return self._noting_age(work)
         except Error:
             longer: Any = copy.copy(Reference(self.array))
             if type(longer) is not Array or len(longer) == len(self.array):
                 raise
         self.array = longer
+        return self._noting_age(work)
+
+    def _noting_age(self, work: Callable[[], Any]) -> Any:
+        """A newer handle hides from a replacement that these are not all the array's values."""
+        name, computation = self.opened_as[0], open_computation()
+        if computation and (self.array.name, len(self.array)) != self.opened_as:
+            computation.first_reads[name] = PastRead(name, None)
         return work()
 
     def note_read(self) -> None:
@@ -74,7 +85,7 @@ class FileLikeArray(BackendArray):
 
     def __getitem__(self, key: indexing.ExplicitIndexer) -> Any:
         with as_chunk() if is_called_for_chunk() else contextlib.nullcontext():
-            values = self._with_handle(lambda: self._read(key))
+            values = at_one_instant(lambda: self._with_handle(lambda: self._read(key)))
         if self.is_for_cftime and np.isnan(values).any():
             refuse_missing_dates(self.array.name)
         if values.nbytes > MOST_IMPLICIT_BYTES:

@@ -4,6 +4,7 @@
 
 #include "files/calendar.hpp"
 #include "files/encoding.hpp"
+#include "files/labels/references.hpp"
 #include "files/meaning.hpp"
 #include "files/time_axis.hpp"
 #include "files/utf8.hpp"
@@ -73,9 +74,25 @@ bool can_share(const Label& a, const Label& b, bool is_mapping, bool have_same_t
          says_same("positive") && (!have_formulas || says_same("formula_terms"));
 }
 
+// An array stands for any copy of it that another holds as a formula's term.
+void drop_copies_of_terms(std::vector<Field>& fields) {
+  std::set<std::string> arrays;
+  for (const Field& field : fields) arrays.insert(field.variable.name);
+  for (Field& field : fields) {
+    std::set<std::string> copies;
+    for (const auto& [name, label] : field.labels) {
+      for (std::string& term : labels::references_in(label.variable.attributes, "formula_terms"))
+        if (term != name && term != field.variable.name && arrays.contains(term))
+          copies.insert(std::move(term));
+    }
+    for (const std::string& name : copies) field.labels.erase(name);
+  }
+}
+
 }  // namespace
 
 Contents contents_of(std::vector<Field> fields) {
+  drop_copies_of_terms(fields);
   Contents contents;
   Lengths lengths;
   std::set<std::string> disputed;

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 import tarn
 import xarray as xr
-from conftest import new_name
+from conftest import TARN, new_name, run
 
 LEVELS = xr.Dataset(
     {"ta": (("time", "lev"), [[250.0], [251]]), "ps": ("time", [1000.0, 900]), "p0": 7.0},
@@ -80,3 +80,101 @@ def test_chunked_dates_go_to_files(tmp_path: Any) -> None:
     opened.to_zarr(str(tmp_path / "a.zarr"))
     assert xr.load_dataset(tmp_path / "a.nc").v.equals(dates)
     assert xr.load_dataset(tmp_path / "a.zarr", engine="zarr").v.equals(dates)
+
+
+def test_a_formula_keeps_its_terms_but_no_copy_of_an_array(tmp_path: Any) -> None:
+    tarn.save(LEVELS, folder := new_name())
+    alone = tarn.open_dataset(f"{folder}/ta")
+    assert "ps" not in alone and alone.lev.attrs == LEVELS.lev.attrs
+    tarn.save(alone, folder, mode="w")
+    assert tarn.open_dataset(folder).identical(LEVELS)
+    run(TARN, "export", f"{folder}/", tmp_path / "a.nc")
+    assert xr.load_dataset(tmp_path / "a.nc").lev.formula_terms == LEVELS.lev.formula_terms
+
+
+def test_an_export_takes_the_array_for_an_imported_copy_of_a_term(tmp_path: Any) -> None:
+    LEVELS.to_netcdf(tmp_path / "a.nc")
+    run(TARN, "import", tmp_path / "a.nc", "--var", "ta", "--as", f"{(folder := new_name())}/ta")
+    tarn.save(LEVELS.ps + 13, f"{folder}/ps")
+    run(TARN, "export", f"{folder}/", tmp_path / "b.nc")
+    assert xr.load_dataset(tmp_path / "b.nc").equals(LEVELS.assign(ps=LEVELS.ps + 13))
+
+
+def test_a_replacement_keeps_coordinates_that_no_variable_uses() -> None:
+    data = xr.Dataset({"v": ("x", [1.0, 2])}, {"depth": [5, 10, 20], "size": ("depth", [1, 2, 3])})
+    tarn.save(data, folder := new_name())
+    tarn.save(tarn.open_dataarray(f"{folder}/v") + 1, f"{folder}/v", mode="w")
+    assert tarn.open_dataset(folder).reset_coords().equals(data.assign(v=data.v + 1).reset_coords())
+
+
+@pytest.mark.parametrize("given", [[np.nan, 50], [np.nan, np.nan]])
+def test_gaps_in_latitudes_do_not_hide_other_places(given: list[float]) -> None:
+    def row(time: int, lat: list[float]) -> xr.DataArray:
+        places = {"time": [time], "lat": ("x", lat, {"units": "degrees_north"})}
+        return xr.DataArray([[1.0, 2]], places, ("time", "x"))
+
+    tarn.save(row(0, [10, np.nan]), name := new_name(), append_dim="time")
+    with pytest.raises(ValueError, match="'lat'"):
+        tarn.save(row(1, given), name, append_dim="time")
+    assert len(tarn.save(row(1, [10, np.nan]), name, append_dim="time")) == 2
+
+
+@pytest.mark.parametrize(
+    "issued", [["2026-01-01", "NaT", "2026-01-03"], ["NaT", "2026-01-02", "NaT"]]
+)
+def test_an_append_takes_missing_dates_and_flags(issued: list[str]) -> None:
+    labels = {"issued": ("time", np.array(issued, "M8[ns]")), "good": ("time", [True, False, True])}
+    days = xr.DataArray([1.0, 2, 3], {"time": [0, 1, 2], **labels}, "time")
+    name = new_name()
+    for k in range(3):
+        saved = tarn.save(days[k : k + 1], name, append_dim="time")
+    assert saved.equals(days) and saved.good.dtype == bool
+
+
+def test_a_replacement_goes_on_growing() -> None:
+    days = xr.DataArray(
+        np.ones((6, 3)), {"time": xr.date_range("2026", periods=6, freq="6h")}, ("time", "x")
+    )
+    tarn.save(days[:2], name := new_name(), append_dim="time")
+    tarn.step(lambda: tarn.save(days[::4], name, mode="w"))
+    assert tarn.save(days[5:], name, append_dim="time").equals(days[[0, 4, 5]])
+    tarn.save(xr.DataArray([1.0], dims="x"), name := new_name())
+    tarn.save(xr.DataArray(np.ones(5000), dims="x"), name, mode="w")
+    assert tarn.open(name).block[0] > 1
+
+
+def test_a_duration_with_no_unit_takes_that_of_the_dates() -> None:
+    dates = xr.DataArray(np.array(["2020-01-01", "2020-01-03"], "M8[ns]"), dims="x")
+    saved = tarn.save(dates, new_name())
+    for count in 5, 5000:
+        later = np.asarray(saved.data + np.timedelta64(count))
+        assert (later == dates.values + np.timedelta64(count)).all()
+
+
+def test_a_view_of_dates_follows_its_parent_exactly() -> None:
+    stored = xr.DataArray([45000, 45001, 45002], dims="x", attrs={"units": "days since 1900-01-01"})
+    dates = tarn.save(stored, new_name())
+    view = dates[1:]
+    dates += np.timedelta64(1, "s")
+    saved = tarn.save(view, name := new_name())
+    assert (
+        saved.values
+        == xr.decode_cf(stored.to_dataset(name="v")).v.values[1:] + np.timedelta64(1, "s")
+    ).all()
+    assert (xr.open_dataarray(name, engine="tarn").values == saved.values).all()
+
+
+@pytest.mark.parametrize("fill", [{}, {"fill_value": -1}])
+def test_missing_labels_are_filled_along_any_axes(fill: dict[str, Any]) -> None:
+    plain = xr.DataArray(
+        np.arange(24).reshape(2, 3, 4), {key: range(n) for key, n in zip("abc", (2, 3, 4))}
+    )
+    saved = tarn.save(plain, new_name())
+    for wanted in {"b": [2, 7, 0]}, {"a": [5, 1], "c": [9, 3, 0]}, {"c": [8]}:
+        assert (
+            saved.reindex(wanted, **fill)
+            .compute()
+            .identical(plain.reindex(wanted, **fill).rename("v"))
+        )
+    stacked = [one.stack(z=["b", "c"])[:, 2:].unstack(**fill) for one in (saved, plain)]
+    assert stacked[0].equals(stacked[1])

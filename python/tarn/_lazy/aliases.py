@@ -3,7 +3,7 @@
 import gc
 import weakref
 from collections.abc import Callable
-from typing import Self
+from typing import Any, Self
 
 from tarn._native import Expression
 
@@ -14,6 +14,8 @@ class Aliased:
     """An expression that knows the views that were taken of it, for as long as they are in use."""
 
     expression: Expression
+    made_from: Any  # These two say how its values came about, until they change.
+    stored_in: dict[str, str] | None
     _steps: tuple[Step, ...] = ()  # They lead here from the array that would own the memory.
     _family: "weakref.WeakValueDictionary[int, Aliased] | None" = None
 
@@ -44,6 +46,7 @@ class Aliased:
                 "change. For a -= b, write a = a - b. To change a part of an array, use where()"
             )
         for one in self, *self._aliases():
+            one.made_from = one.stored_in = None
             one.expression = expression
             for step in one._steps[depth:]:
                 one.expression = step(one.expression)

@@ -17,10 +17,10 @@ from tarn._lazy import times, views
 from tarn._lazy.aliases import Aliased, Step
 from tarn._lent_copies import check_lent_copies, lend
 from tarn._native import Expression
-from tarn._origins import natives, origins_of, owner_of
+from tarn._origins import add_origins, natives, origins_of, owner_of
 from tarn._selection import BY_ARRAYS, Selection
 from tarn._sources import unmasked
-from tarn._transactions import as_programs_own, at_one_instant
+from tarn._transactions import as_programs_own, at_one_instant, origins_from, unremembered
 
 MOST_IMPLICIT_BYTES = 128 << 20
 INTEGER_LIMIT = 2**53  # Every value is computed as a double.
@@ -85,7 +85,6 @@ def _in_place(operation: Callable[[Any, Any], Any]) -> Any:
                 f"write a = a / b"
             )
         self._change(result.astype(self.dtype).expression.laid_out(self.expression.strides))
-        self.made_from = self.stored_in = None
         return self
 
     return method
@@ -243,9 +242,7 @@ class LazyArray(Shaped, Aliased, NDArrayOperatorsMixin):
             raise TypeError(f"numpy.{function.__name__} does not run on the cluster. {HOW_TO_READ}")
         options = {key: one for key, one in options.items() if one is not None or key == "axis"}
         try:
-            result = at_one_instant(
-                lambda: _FUNCTIONS[function](*arguments, **options), _resting_on
-            )
+            result = traced(lambda: _FUNCTIONS[function](*arguments, **options))
         except times.TooFine:
             return times.in_python(function, *arguments, **options)
         is_copy = result is self and function is not np.broadcast_to  # Though nothing changed.
@@ -358,7 +355,7 @@ class LazyArray(Shaped, Aliased, NDArrayOperatorsMixin):
             same.made_from = self.made_from
             return same
         if times.are_times(self) or np.dtype(dtype).kind in "mM":
-            return cast(LazyArray, times.converted(self, np.dtype(dtype)))
+            return cast(LazyArray, traced(lambda: times.converted(self, np.dtype(dtype))))
         if np.dtype(dtype) == object and (self.dtype == bool or self.of_objects):
             return LazyArray(self.astype(float).expression, float, of_objects=True)
         if np.dtype(dtype).kind == "b":
@@ -381,7 +378,15 @@ class LazyArray(Shaped, Aliased, NDArrayOperatorsMixin):
 
 
 def _resting_on(result: Any, reads: _native.ReadSet) -> Any:
+    for one in result if isinstance(result, tuple) else [result]:
+        if isinstance(one, np.ndarray):
+            add_origins(owner_of(one), origins_from(reads))
     return result.resting_on(reads) if isinstance(result, LazyArray) else result
+
+
+def traced(work: Callable[[], Any]) -> Any:
+    """Whatever it reads is of one instant, which its result remembers."""
+    return at_one_instant(work, _resting_on)
 
 
 def is_dasks(value: Any) -> bool:
@@ -403,10 +408,7 @@ def read_together(arrays: Sequence[LazyArray]) -> list[NDArray[Any]]:
     types = [float if times.are_times(one) else one.dtype.newbyteorder("=") for one in arrays]
     results = [np.empty(array.shape, cast(Any, dtype)) for array, dtype in zip(arrays, types)]
     wanted = [(array.expression, out) for array, out in zip(arrays, results)]
-    if len(arrays) > 1 or any(array.expression.has_several_sources for array in arrays):
-        at_one_instant(lambda: _native.read(wanted))
-    else:
-        _native.read(wanted)
+    at_one_instant(lambda: _native.read(wanted))
     return [_as_type(out, array.dtype) for array, out in zip(arrays, results)]
 
 
@@ -439,7 +441,7 @@ def samples_of(type_of: Callable[..., np.dtype[Any]], *values: Any) -> list[Any]
             types = {type_of(*samples[:k], end, *samples[k + 1 :]) for end in ends}
             matters = len(types) > 1 and any(one.kind in "iu" for one in types)
             with as_programs_own():  # The result checks that the value still fits.
-                samples[k] = value.read() if matters else ends[1]
+                samples[k] = unremembered(value.read) if matters else ends[1]
     return samples
 
 

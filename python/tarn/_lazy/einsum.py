@@ -34,7 +34,8 @@ def einsum(subscripts: str, *operands: Any, optimize: object = False) -> LazyArr
     ]
     if len(factors) == 1 and len(letters) == len(result):  # As in NumPy, it is a view.
         return factors[0]
-    product = lazy(math.prod(factors[1:], start=factors[0]))
+    common = widened(np.result_type(*(factor.dtype for factor in factors)))
+    product = lazy(math.prod(factors[1:], start=factors[0].astype(common)))
     kept, shape = len(result), product.shape
     if product.dtype.kind != "f" or 0 in shape or math.prod(shape[kept:]) > most_ordered_terms:
         return reduce(Fold.sum, False, product, range(kept, len(shape)), widened(product.dtype))

@@ -79,10 +79,13 @@ def in_python(function: Callable[..., Any], *arguments: Any, **options: Any) -> 
             return type(value)(map(read, value))
         return np.asarray(value) if _is_lazy(value) else value
 
-    from tarn._transactions import at_one_instant  # The rest of this module travels with tasks.
+    def work() -> Any:
+        given, named = read((arguments, list(options.values())))
+        return function(*given, **dict(zip(options, named)))
 
-    given, named = at_one_instant(lambda: read((arguments, list(options.values()))))
-    return function(*given, **dict(zip(options, named)))
+    from tarn._lazy.array import traced  # The rest of this module travels with tasks.
+
+    return traced(work)
 
 
 def converted(array: Any, dtype: np.dtype[Any]) -> Any:
@@ -138,7 +141,7 @@ def operate(ufunc: Any, *given: Any) -> Any:
     if dtype.kind in "mM" and _nanoseconds_in(dtype) is None:
         return in_python(ufunc, *inputs)
     try:
-        counts = [_counts_of(one) for one in inputs]
+        counts = [_counts_of(one) for one in _with_units(inputs)]
     except TooFine:
         return in_python(ufunc, *inputs)
     is_whole_multiple = name == "multiply" and numbers[0].dtype.kind != "f"
@@ -152,6 +155,13 @@ def operate(ufunc: Any, *given: Any) -> Any:
         own = [np.where(np.isnan(n), np.nan, one.astype(float)) for n, one in zip(counts, inputs)]
         return converted(ufunc(*own), dtype)
     return (np.isnan if name == "isnat" else ufunc)(*counts).standing_for(dtype)
+
+
+def _with_units(inputs: list[Any]) -> list[Any]:
+    """As in NumPy, a duration that has no unit takes the other operand's."""
+    units = [np.datetime_data(one.dtype) for one in inputs if are_times(one)]
+    unit, count = next((one for one in units if one[0] != "generic"), ("us", 1))
+    return [one.astype(f"m8[{count}{unit}]") if one.dtype == "m8" else one for one in inputs]
 
 
 def _counts_of(value: Any) -> Any:

@@ -36,20 +36,27 @@ bool is_kept(ElementType type, Number number) {
 
 void append_numbers(Label& label, const std::vector<Number>& numbers, bool is_the_axis) {
   const std::string& name = label.variable.name;
-  const ElementType type = label.values.type;
+  const std::vector<Number> before = label.values.numbers();
+  const auto widen = [&] {
+    label.variable.type = ElementType::float64;
+    label.values = Values::of(label.variable.type, before);
+  };
   const bool is_time = text_of(label.variable.attributes, "units").find(" since ") != name.npos;
+  const auto is_missing = [](Number number) { return std::isnan(number); };
+  if (is_time && !is_the_axis && !is_float(label.values.type) &&
+      std::ranges::any_of(numbers, is_missing) &&
+      std::ranges::all_of(before, std::bind_front(is_kept, ElementType::float64)))
+    widen();
+  const ElementType type = label.values.type;
   for (const Number number : numbers) {
     const bool must_be_kept = is_time || (is_the_axis && number == std::trunc(number));
     if (!can_hold(type, number) || (must_be_kept && !is_kept(type, number)))
       fail("its coordinate \"{}\" holds {}, and can't take {}", name, name_of(type), number);
   }
-  const std::vector<Number> before = label.values.numbers();
   // As in a join of files, other labels take a type that holds all their values.
   if (!is_the_axis && type == ElementType::float32 &&
-      !std::ranges::all_of(numbers, std::bind_front(is_kept, type))) {
-    label.variable.type = ElementType::float64;
-    label.values = Values::of(label.variable.type, before);
-  }
+      !std::ranges::all_of(numbers, std::bind_front(is_kept, type)))
+    widen();
   const Values added = Values::of(label.values.type, numbers);
   label.values.bytes.insert(label.values.bytes.end(), added.bytes.begin(), added.bytes.end());
   if (!is_the_axis) return;

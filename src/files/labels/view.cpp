@@ -11,6 +11,10 @@
 namespace tarn::labels {
 namespace {
 
+// A label with this attribute has no values. It says that a formula's term of its name is an array
+// of its own, beside this one.
+constexpr const char* kIsArrayKey = "tarn:is_array";
+
 // A label may have axes of its own, as bounds do, but none that the array no longer has.
 bool fits(const Variable& label, const Variable& now, const std::set<std::string>& former_axes) {
   for (std::size_t axis = 0; axis < label.dimensions.size(); ++axis) {
@@ -61,6 +65,9 @@ Field View::shown() && {
   // The array's own attributes may also name other arrays, or be no names at all.
   const TypedAttributes own = field.variable.attributes;
   drop_dangling_references(field);
+  std::erase_if(field.labels, [](const auto& entry) {
+    return entry.second.variable.attributes.contains(kIsArrayKey);
+  });
   const auto is_hidden = [&](const std::string& name) { return hidden.contains(name); };
   for (const auto& [key, value] : own) {
     if (is_reference(key) && std::ranges::none_of(references_in(own, key), is_hidden))

@@ -17,6 +17,7 @@ class Results {
  public:
   Results(const std::vector<Expression>& expressions, const Checkpoint& checkpoint);
 
+  const Array& array(std::size_t which) const { return arrays_[which]; }
   // In row-major order.
   void read(std::size_t which, std::span<std::byte> values) const;
   // Gives the array another hidden name, and attributes. It must have from 1 to 4 axes.

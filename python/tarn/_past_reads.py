@@ -1,0 +1,89 @@
+"""Keeps a replacement from dropping a write that came after the program read the old array.
+
+No origin follows values through other libraries' code. So each thread remembers its first read of
+every array, and that stands for any values of the program's that don't say where they are from.
+"""
+
+import contextlib
+import itertools
+import threading
+import weakref
+
+from tarn import _native
+from tarn._errors import Conflict, Error
+
+_ticks = itertools.count()
+
+
+class PastRead:
+    """Unlike an Origin, it matters only to a replacement of its array."""
+
+    def __init__(self, name: str, native: _native.Origin | None) -> None:
+        self.name, self.native, self.tick = name, native, next(_ticks)
+        self.is_outdated = native is None  # For certain.
+        self.is_overwritten = False  # By its own thread, so only the array's description counts.
+        self.is_waived = False
+        _thread.all.setdefault(name, weakref.WeakSet()).add(self)
+
+    def is_current(self, now: _native.Origin) -> bool:
+        then = self.native
+        if then is None or self.is_outdated or then.description != now.description:
+            return False
+        return self.is_overwritten or then.is_unchanged()
+
+    def gives_way_to(self, later: "PastRead") -> bool:
+        then, now = self.native, later.native
+        is_alike = then is not None and now is not None and then.description == now.description
+        return self.is_waived or (self.is_overwritten and is_alike)
+
+
+class _OfThread(threading.local):
+    def __init__(self) -> None:
+        self.first: dict[str, PastRead] = {}
+        self.all: dict[str, weakref.WeakSet[PastRead]] = {}
+
+
+_thread = _OfThread()
+
+
+def remember(reads: list[_native.Origin]) -> list[PastRead]:
+    made = [PastRead(one.name, one) for one in reads if not one.name.startswith(".")]
+    for one in made:
+        if _thread.first.setdefault(one.name, one).gives_way_to(one):
+            _thread.first[one.name] = one
+    return made
+
+
+def first_reads() -> dict[str, PastRead]:
+    """This thread's, by the arrays' names."""
+    return _thread.first
+
+
+def waive_past_reads(name: str) -> None:
+    """This thread has itself taken the name from its array."""
+    _thread.first.pop(name, None)
+    for one in _thread.all.pop(name, ()):
+        one.is_waived = True
+
+
+def note_own_change(array: _native.Handle, is_append: bool = False) -> None:
+    """It is about to be made. The reads that are still current can't tell a rival's from then on."""
+    held = _thread.all.get(array.name, ())
+    reads = [one for one in held if one.native and one.native.id == array.id]
+    reads = [one for one in reads if is_append or not (one.is_overwritten or one.is_outdated)]
+    with contextlib.suppress(Error):  # They will conflict, but the change needs none of this.
+        if not reads or not reads[0].native or not reads[0].native.can_be_checked():
+            return
+        (now := _native.ReadSet(False)).note_array(array)
+        for one in reads:
+            one.is_outdated = not one.is_current(now.origins()[0])
+            one.is_overwritten = not one.is_outdated
+            one.is_waived |= is_append and one.is_overwritten
+
+
+def outdated(name: str) -> Conflict:
+    return Conflict(
+        f"{name!r} was not replaced, as another program or thread has changed it since you read "
+        f"it, and these values may come from that read. Compute them again, or to overwrite that "
+        f"change, call .load() on them and save again"
+    )
