@@ -167,7 +167,10 @@ class Unpublished {
     const auto handles = std::make_shared<std::vector<Handle>>();
     auto compute = [handles, held = held(), expressions = expressions_of(formulas),
                     drafts = std::move(drafts)]() mutable {
-      const dynamic::Results results(expressions, stop_if_abandoned);
+      std::set<std::size_t> thin;
+      for (const Draft& draft : drafts)
+        if (draft.grows && draft.result) thin.insert(*draft.result);
+      const dynamic::Results results(expressions, stop_if_abandoned, thin);
       const std::lock_guard lock(held->mutex);
       if (held->has_ended) refuse();
       for (Draft& draft : drafts) {

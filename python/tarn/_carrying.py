@@ -13,7 +13,7 @@ from xarray.core.indexing import ExplicitlyIndexed
 from tarn._engine_cache import CurrentCache
 from tarn._lazy import LazyArray, is_dasks, lazy
 from tarn._origins import Origin, add_origins, are_any_held, drop_marks, marks_of, owner_of
-from tarn._past_reads import PastRead
+from tarn._past_reads import PastRead, forget_if_refused
 
 # Where the objects that `groupby`, `rolling`, `weighted` and the like give have their values.
 OPERANDS = "_obj", "_original_obj", "obj", "weights"
@@ -130,10 +130,14 @@ def mark(result: Any, origins: Sequence[Origin | PastRead], operands: Any = ()) 
 
 
 def make_programs_own(data: Any) -> None:
-    """Its variables keep their memory, but no longer lead to its owner, which has the origins."""
+    """Its variables keep their memory, but no longer lead to its owner, which has the origins.
+    Past reads stay, until a save has been refused for them.
+    """
     for variable in variables_of(data):
         if isinstance(variable._data, np.ndarray) and marks_in(variable):
+            kept = [one for one in past_reads_in(variable) if not forget_if_refused(one)]
             variable.data = np.lib.stride_tricks.as_strided(variable.data)
+            mark(variable, kept)
     indexed = [one for one in variables_of(data) if isinstance(one._data, ExplicitlyIndexed)]
     for holder in _holders_in([indexed, _indexes_of(data)]):  # Others may share these.
         drop_marks(holder)

@@ -69,11 +69,13 @@ def reading_early(
 
         def work() -> Any:
             if (computation := open_computation()) and is_outermost:
-                computation.given = origins_in(operands)
+                computation.given, computation.marks_result = origins_in(operands), True
             return operation(*arguments, **options)
 
         def resting_on(result: Any, reads: _native.ReadSet) -> Any:
-            pass_on(origins_from(reads), result)
+            computation = open_computation()
+            assert computation is not None
+            pass_on([*origins_from(reads), *computation.past_reads], result)
             return result if is_in_place else _resting_on(result, reads)
 
         operands, is_outermost = (arguments, options), open_computation() is None

@@ -1,13 +1,14 @@
 """Keeps a replacement from dropping a write that came after the program read the old array.
 
-No origin follows values through other libraries' code. So each thread remembers its first read of
-every array, and that stands for any values of the program's that don't say where they are from.
+No origin follows values through other libraries' code. So each thread remembers the first read of
+every array whose values have left xarray, and that stands for any that don't say where they are from.
 """
 
 import contextlib
 import itertools
 import threading
 import weakref
+from collections.abc import Iterable
 
 from tarn import _native
 from tarn._errors import Conflict, Error
@@ -23,6 +24,7 @@ class PastRead:
         self.is_outdated = native is None  # For certain.
         self.is_overwritten = False  # By its own thread, so only the array's description counts.
         self.is_waived = False
+        self.has_conflicted = False  # So `load` drops it.
         _thread.all.setdefault(name, weakref.WeakSet()).add(self)
 
     def is_current(self, now: _native.Origin) -> bool:
@@ -31,10 +33,11 @@ class PastRead:
             return False
         return self.is_overwritten or then.is_unchanged()
 
-    def gives_way_to(self, later: "PastRead") -> bool:
-        then, now = self.native, later.native
+    def gives_way_to(self, other: "PastRead") -> bool:
+        then, now = self.native, other.native
         is_alike = then is not None and now is not None and then.description == now.description
-        return self.is_waived or (self.is_overwritten and is_alike)
+        is_earlier = then is not None and other.tick < self.tick and not other.is_overwritten
+        return self.is_waived or is_earlier or (self.is_overwritten and is_alike)
 
 
 class _OfThread(threading.local):
@@ -46,17 +49,26 @@ class _OfThread(threading.local):
 _thread = _OfThread()
 
 
-def remember(reads: list[_native.Origin]) -> list[PastRead]:
-    made = [PastRead(one.name, one) for one in reads if not one.name.startswith(".")]
-    for one in made:
-        if _thread.first.setdefault(one.name, one).gives_way_to(one):
+def past_reads_of(reads: list[_native.Origin]) -> list[PastRead]:
+    return [PastRead(one.name, one) for one in reads if not one.name.startswith(".")]
+
+
+def remember(marks: Iterable[object]) -> None:
+    """Values that have these marks are leaving xarray."""
+    for one in marks:
+        if isinstance(one, PastRead) and _thread.first.setdefault(one.name, one).gives_way_to(one):
             _thread.first[one.name] = one
-    return made
 
 
 def first_reads() -> dict[str, PastRead]:
     """This thread's, by the arrays' names."""
     return _thread.first
+
+
+def forget_if_refused(read: PastRead) -> bool:
+    if read.has_conflicted and _thread.first.get(read.name) is read:
+        del _thread.first[read.name]
+    return read.has_conflicted
 
 
 def waive_past_reads(name: str) -> None:

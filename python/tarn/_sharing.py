@@ -3,15 +3,18 @@
 import functools
 import sys
 import warnings
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
 import xarray as xr
 from xarray.core.indexing import PandasIndexingAdapter
 
+from tarn._carrying import marks_in
 from tarn._lazy import LazyArray
 from tarn._lazy.times import in_unit_of
 from tarn._origins import marks_of, owner_of
+from tarn._past_reads import remember
 
 
 def _plain(value: Any) -> Any:
@@ -37,6 +40,17 @@ class ReadValues(np.ndarray[Any, Any]):
 
     def __repr__(self) -> str:
         return repr(_plain(self))
+
+
+def _giving_out(method: Callable[..., Any]) -> Callable[..., Any]:
+    @functools.wraps(method)
+    def wrapper(self: xr.DataArray) -> Any:
+        values = method(self)
+        if isinstance(values, np.ndarray):
+            remember(marks_in(values))
+        return values
+
+    return wrapper
 
 
 def wrap_variables() -> None:
@@ -66,10 +80,14 @@ def wrap_variables() -> None:
         is_numpys = isinstance(found, np.ndarray) and not isinstance(
             self._data, PandasIndexingAdapter
         )
-        if is_numpys and marks_of([owner_of(found)]):
+        if is_numpys and (marks := marks_of([owner_of(found)])):
+            remember(marks)
             return np.lib.stride_tricks.as_strided(found)  # These are the program's own.
         is_copy = isinstance(self._data, LazyArray) and isinstance(found, np.ndarray)
         return found.view(ReadValues) if is_copy and found.ndim else found
 
     setattr(module, "as_compatible_data", as_compatible_data)
     setattr(xr.Variable, "values", values.getter(read))
+    data = vars(xr.DataArray)["data"]
+    setattr(xr.DataArray, "data", data.getter(_giving_out(data.fget)))
+    setattr(xr.DataArray, "to_numpy", _giving_out(xr.DataArray.to_numpy))

@@ -24,7 +24,7 @@ from tarn._lazy import MOST_IMPLICIT_BYTES, LazyArray, is_dasks, read_together
 from tarn._origins import natives, refuse_two_instants
 from tarn._past_reads import PastRead, first_reads
 from tarn._staging import staged, wrap_writer
-from tarn._transactions import at_one_instant, begin_output, open_computation
+from tarn._transactions import Computation, at_one_instant, begin_output, open_computation
 
 # With these, xarray reads the variables one after another. It has no hook to read them together.
 METHODS = ("to_netcdf", "to_zarr", "to_dataframe", "to_dict", "to_pandas", "as_numpy")
@@ -46,7 +46,7 @@ def _read_into(computed: Sequence[xr.Variable]) -> None:
 
 def _mark_loaded(variables: Sequence[tuple[xr.Variable, Any]], reads: list[PastRead]) -> None:
     """Each comes with the data that it had. A formula may have had older values in it."""
-    firsts = [first for one in reads if (first := first_reads().get(one.name))]
+    firsts = [first_reads().get(one.name, one) for one in reads]
     for variable, data in variables if reads else ():
         if isinstance(variable._data, np.ndarray) and not isinstance(data, np.ndarray):
             is_mixed = (isinstance(data, LazyArray) or is_dasks(data)) and has_programs_values(data)
@@ -70,10 +70,13 @@ def _loading(method: Callable[..., Any]) -> Callable[..., Any]:
             for variable, data in unread:
                 variable._data = data
 
-        computations: list[Any] = []
+        computations: list[Computation] = []
+        is_outermost = open_computation() is None
 
         def load() -> Any:
-            computations.append(open_computation())
+            if is_outermost and (computation := open_computation()):
+                computation.marks_result = True
+                computations.append(computation)
             unload()
             _note_origins(self)
             if computed:
@@ -85,7 +88,7 @@ def _loading(method: Callable[..., Any]) -> Callable[..., Any]:
         except Conflict:
             unload()
             raise
-        if open_computation() is None:
+        if is_outermost:
             make_programs_own(self)
             _mark_loaded(unread, computations[-1].past_reads)
         return result

@@ -20,7 +20,7 @@ from typing import Any, TypeVar
 from tarn import _native
 from tarn._errors import Conflict, Error, OutcomeUnknown
 from tarn._origins import Origin
-from tarn._past_reads import PastRead, first_reads, remember
+from tarn._past_reads import PastRead, first_reads, past_reads_of, remember
 
 T = TypeVar("T")
 MOST_TRIES = 4  # Only a fault can make one fail that has its arrays locked.
@@ -93,6 +93,7 @@ class Computation:
         self.gives_origins = False
         self.given: list[Origin] = []  # Those of its operands.
         self.copied: dict[int, Origin] = {}  # Those of the engine's copies that it has used.
+        self.marks_result = False  # With them. Otherwise its thread must remember them.
         self.first_reads = first_reads()  # Its chunks may be read on other threads.
         self.past_reads: list[PastRead] = []  # Its own, once it has ended.
         self.undo = contextlib.ExitStack()  # What is taken back before another try.
@@ -363,7 +364,9 @@ def at_one_instant(
             return result
         computation.reads.confirm()
         if not own_step():  # A step checks its own reads.
-            computation.past_reads = remember(computation.reads.origins())
+            computation.past_reads = past_reads_of(computation.reads.origins())
+        if not computation.marks_result:
+            remember(computation.past_reads)
         return resting_on(result, computation.reads) if resting_on else result
 
     return _run(computation, confirmed)

@@ -20,6 +20,13 @@ def relabelled(values: Any) -> xr.DataArray:
 WAYS: dict[str, Callable[[Any], Any]] = {
     "load": lambda a: a.compute() + 1,
     "values": lambda a: relabelled(a.values + 1),
+    "loaded twice": lambda a: (a.compute() + 1).compute(),
+    "loaded values": lambda a: relabelled(a.compute().values + 1),
+    "loaded data": lambda a: relabelled(a.compute().data + 1),
+    "to_numpy": lambda a: relabelled(a.compute().to_numpy() + 1),
+    "table": lambda a: (a.compute().to_dataframe() + 1).v.to_xarray(),
+    "applied": lambda a: relabelled(xr.apply_ufunc(lambda v: v + 1, a).values + 1),
+    "applied and loaded": lambda a: xr.apply_ufunc(lambda v: v + 1, a).load(),
     "scipy": lambda a: a.copy(data=scipy.ndimage.uniform_filter(a, 2)),
     "pandas": lambda a: a.to_pandas().rolling(2).mean().stack().to_xarray(),
     "lists": lambda a: relabelled([[float(one) for one in row] for row in a]),
@@ -79,6 +86,12 @@ def test_ones_own_change_does_not_hide_a_rivals_day(own: str) -> None:
     write(name) if own == "write" else tarn.open(name).append([[1, 1]], {"time": [5]})
     with pytest.raises(tarn.Conflict):
         tarn.save(result, name, mode="w")
+
+
+def test_values_that_stay_in_xarray_are_no_conflict_for_others() -> None:
+    (tarn.load(tarn.open_dataarray(name := stored())) + 1).mean()
+    rival(write, name)
+    tarn.save(PLAIN, name, mode="w")
 
 
 def test_a_step_goes_by_its_own_reads() -> None:

@@ -11,7 +11,7 @@ import ctypes, os, sys, numpy as np, tarn, xarray as xr
 kind, k = sys.argv[1], int(sys.argv[2])
 name, row = f"{kind}{k}", np.ones((1, 4 + k), "int64")
 a = tarn.create(name, row.shape, "int64", growing=True).append(row)
-new = xr.DataArray(np.full((2, 4 + k), 7)); tarn.save(new, name + "warm")
+new = xr.DataArray(np.full((2, 4 + k), 7), dims=("y", "x")); tarn.save(new, name + "warm")
 print(flush=True), input()
 a[...], tarn.names()
 ctypes.CDLL(None).cut_after(k % 100)

@@ -37,7 +37,7 @@ tarn.step(lambda: put(tarn.save(old()[1:], name + '-draft')))
 """
 FRESH = """
 put(start)
-put(before)
+put_back(before)
 put(xr.zeros_like(old()))
 put(xr.ones_like(old().load()))
 x = old().load(); put(start)
@@ -50,6 +50,9 @@ SCRIPT = f"""
 def like(values): return xr.DataArray(values, dims="x")
 def old(): return tarn.open_dataarray(name)
 def put(values): tarn.save(values, name, mode="w")
+def put_back(values):
+    try: put(values)
+    except tarn.Conflict: put(values.load())
 def job(): return subprocess.run([{str(JOB)!r}, name], capture_output=True, text=True).stdout
 start, wrong = like(np.arange(4)), []
 for wanted, changes in ("held", {HOLDING!r}), ("fresh", {FRESH!r}):

@@ -1,4 +1,4 @@
-"""Values that the engine has read stay usable after a fork or an append, and `.values` are the program's own."""
+"""Values that the engine has read stay usable after a fork or an append, and `.values` can overwrite a write once told to."""
 
 from _user_script import script
 from rig import Cluster, verdict
@@ -21,7 +21,9 @@ def values():
     tarn.save(field(), "b")
     mine = xr.apply_ufunc(lambda x: np.asarray(x) + 1, tarn.open_dataarray("b")).values
     elsewhere("tarn.open('b')[0, 0, 0] = 9")
-    tarn.save(xr.DataArray(mine), "b", mode="w")
+    try: tarn.save(mine := xr.DataArray(mine), "b", mode="w")
+    except tarn.Conflict: tarn.save(mine.load(), "b", mode="w")
+    else: raise tarn.Error("the other program's write was dropped")
 failed = []
 for use in pool, append, values:
     try: use()

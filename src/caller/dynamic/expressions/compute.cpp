@@ -47,8 +47,8 @@ class Plan {
   explicit Plan(Checkpoint checkpoint) : checkpoint_(std::move(checkpoint)) {}
 
   // An array that will hold the values.
-  Array add(const Expression& expression, const std::string& name) {
-    return staged(prepared(expression), name);
+  Array add(const Expression& expression, const std::string& name, bool is_thin = false) {
+    return staged(prepared(expression), name, is_thin);
   }
 
   // Has the values read into memory, without an array of their own if they are a box of one.
@@ -87,7 +87,8 @@ class Plan {
   }
 
   // Without a name, the array is an intermediate one.
-  Array staged(const Expression& ready, const std::optional<std::string>& name) {
+  Array staged(const Expression& ready, const std::optional<std::string>& name,
+               bool is_thin = false) {
     require_exact(*ready);
     const Node::Kind kind = ready->kind;
     // These two read an array of their input. A sort's is its own, as it is changed.
@@ -100,8 +101,11 @@ class Plan {
     std::optional<Array> model = model_for(values, extents);
     // Each of its lines would cross every block.
     if (ready->has_own_loops() && model && model->block()[ready->axis] == 1) model.reset();
+    is_thin &= !ready->has_own_loops();
+    if (is_thin && model && model->block().front() != 1) model.reset();
     const Distribution distribution = model ? model->distribution() : Distribution::block;
-    const Shape block = model ? model->block() : Shape();
+    const Shape unmodelled = is_thin ? growing_block(extents) : Shape();
+    const Shape block = model ? model->block() : unmodelled;
     const Array target =
         name ? Array::create(*name, ready->type, extents, {}, distribution, block)
              : stages_.intermediate(ready->type, domain_of(extents, distribution, block));
@@ -245,10 +249,11 @@ std::optional<std::pair<Array, Region>> box_of(const Node& node) {
   return std::pair(node.inputs.front()->array, box);
 }
 
-Results::Results(const std::vector<Expression>& expressions, const Checkpoint& checkpoint) {
+Results::Results(const std::vector<Expression>& expressions, const Checkpoint& checkpoint,
+                 const std::set<std::size_t>& thin) {
   Plan plan(checkpoint);
-  for (const Expression& expression : expressions)
-    arrays_.push_back(plan.add(expression, names_.emplace_back().text()));
+  for (std::size_t k = 0; k < expressions.size(); ++k)
+    arrays_.push_back(plan.add(expressions[k], names_.emplace_back().text(), thin.contains(k)));
   plan.run();
 }
 

@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <functional>
+#include <set>
 
 #include "caller/dynamic/expressions/expression.hpp"
 
@@ -15,7 +16,10 @@ using Checkpoint = std::function<void()>;
 // The values of some expressions, each in a hidden array for as long as this lives.
 class Results {
  public:
-  Results(const std::vector<Expression>& expressions, const Checkpoint& checkpoint);
+  // Those whose numbers are in `thin` get the blocks of an array that grows, unless they have loops
+  // of their own.
+  Results(const std::vector<Expression>& expressions, const Checkpoint& checkpoint,
+          const std::set<std::size_t>& thin = {});
 
   const Array& array(std::size_t which) const { return arrays_[which]; }
   // In row-major order.
