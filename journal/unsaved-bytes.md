@@ -35,6 +35,9 @@ Taking only the asker's own would let anybody block a disk with deleted arrays, 
 So another user's go in three cases: if they pass that user's quota, for the operator or the reserved class, and for a refused save by a user who keeps less on the short disks than they take.
 A spill never has that last right, as its bytes are gone by the time that it asks. When a disk is only nearly full, whoever holds most on it counts as the asker.
 
+That rule still lost Ann's array in 4 of 17 runs, each time, where it was traced, within 2 s of the end of Bob's spill. The nodes had yet to measure their disks again, and Bob held nothing. So a shortage must now last 2 s
+before it costs anybody an array who has not asked.
+
 ## Left
 
 A client without the library can still fill the padding of blocks at an array's edge, upload a blob that its commit has already named, or write under a claim that it then withdraws.

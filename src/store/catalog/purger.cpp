@@ -62,6 +62,7 @@ entry::Apply::Keeping Purger::keeping() const {
 // removal that has yet to come is no evidence.
 void Purger::tidy(bool is_room_needed) {
   unfinished_.review();
+  if (!is_room_needed) has_waited_ = false;
   const Directory& directory = replica_.state().directory();
   const std::chrono::seconds now(scheduler_.unix_seconds());
   std::set<ArrayId> expired;
@@ -235,7 +236,17 @@ void Purger::make_room(const Disks& disks, const Pressure& pressure, Done<bool> 
     freed_by_ = scheduler_.now() + kTimeToFree;
   if (is_freeing()) return done(true);
   std::set<ArrayId> arrays = choose(disks, pressure);
+  // For a moment after a spill has gone, its disk still seems full and its user seems to hold
+  // nothing. So a shortage must last before it costs anybody else an array.
+  const bool costs_others = std::ranges::any_of(arrays, [&](ArrayId array) {
+    return !pressure.users.contains(replica_.state().directory().find(array)->owner);
+  });
+  const bool has_waited = std::exchange(has_waited_, costs_others);
   if (arrays.empty()) return done(false);
+  if (costs_others && !has_waited && !pressure.is_urgent && !replica_.state().map().users.empty()) {
+    freed_by_ = scheduler_.now() + kTimeToFree;
+    return done(true);
+  }
   purge({std::move(arrays)}, std::move(done));
 }
 

@@ -78,6 +78,7 @@ class Purger {
   std::map<ArrayId, std::string> undropped_;  // Of those that it has purged, with their owners.
   Time freed_by_{};
   Time next_upkeep_{};
+  bool has_waited_ = false;  // In this shortage, to see whether it lasts.
   bool is_asking_ = false;
   // Answers that are on their way may be too old for these.
   std::vector<Asker> unasked_;
