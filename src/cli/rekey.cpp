@@ -1,9 +1,11 @@
 // tarn rekey
 
+#include <fmt/ranges.h>
 #include <asio/connect.hpp>
 #include <asio/ip/tcp.hpp>
 #include <list>
 
+#include "base/os/process.hpp"
 #include "cli/adoption.hpp"
 #include "cli/commands.hpp"
 #include "cli/connection.hpp"
