@@ -6,6 +6,7 @@ import ctypes
 import importlib
 import os
 import random
+import signal
 import tempfile
 import threading
 import time
@@ -107,6 +108,14 @@ def test_no_two_tasks_draw_the_same_in_compiled_code(tmp_path: Path) -> None:
         noise(library.own_)
 
 
+def test_a_difference_is_found_once_numba_has_threads(package: Any) -> None:
+    numba = pytest.importorskip("numba")
+    total = numba.njit(lambda values: (values + values).sum(), parallel=True)
+    assert total(np.ones(9)) == 18
+    with refusal("<lambda>"):
+        by_day(lambda chunk: chunk * package.gain, np.ones(3)).compute()
+
+
 def test_right_programs_pass() -> None:
     def in_pool(chunk: Any) -> Any:
         with concurrent.futures.ThreadPoolExecutor(2) as pool:
@@ -124,7 +133,9 @@ def test_right_programs_pass() -> None:
 def test_the_fork_changes_nothing_of_the_programs(tmp_path: Path, capfd: Any) -> None:
     (file := tmp_path / "table").write_bytes(b"12345678")
     opened, program = os.open(file, os.O_RDWR), os.getpid()
-    mapped = np.memmap(file, "u1", "r+")
+    mapped, large = np.memmap(file, "u1", "r+"), np.memmap(
+        tmp_path / "large", "u1", "w+", shape=1 << 21
+    )
 
     def meddle(_: object) -> Any:
         forks.confine(f"{tmp_path}/own")
@@ -134,7 +145,8 @@ def test_the_fork_changes_nothing_of_the_programs(tmp_path: Path, capfd: Any) ->
             lambda: os.write(1, b"0"),
             lambda: file.chmod(0),
             lambda: os.truncate(file, 0),
-            lambda: os.kill(program, 0) or mapped.fill(0),  # type: ignore[func-returns-value]
+            lambda: os.kill(program, signal.SIGTERM),
+            lambda: mapped.fill(0),
             file.unlink,
         ]
         for change in changes:
@@ -145,10 +157,10 @@ def test_the_fork_changes_nothing_of_the_programs(tmp_path: Path, capfd: Any) ->
     before = file.stat()
     with forks.Fork(meddle) as fork:
         assert fork.ask(None, 60, 60) == b"1234"
-    with forks.Fork(lambda folder: (forks.confine(folder), mapped.fill(0))) as fork:  # type: ignore
+    with forks.Fork(lambda folder: (forks.confine(folder), large.fill(1))) as fork:  # type: ignore
         assert fork.ask(f"{tmp_path}/other", 60, 60) is None
     assert (file.stat().st_ctime_ns, os.read(opened, 9)) == (before.st_ctime_ns, b"12345678")
-    assert capfd.readouterr().out == ""
+    assert capfd.readouterr().out == "" and not large.any()
     os.close(opened)
 
 

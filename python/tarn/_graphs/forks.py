@@ -25,6 +25,8 @@ from tarn._graphs.interpreter.warming import suit_to_confinement
 
 C = ctypes.PyDLL(None)
 PR_SET_PDEATHSIG = CLOSE_ON_EXEC = 1
+MAP_FIXED = 0x10
+MOST_COPIED_BYTES = 1 << 20
 SECONDS_BETWEEN_LOOKS = 0.05
 THREAD_SETTERS = [
     *(f"{a}openblas_set_num_threads{b}" for a in ("", "scipy_") for b in ("", "64_")),
@@ -120,14 +122,24 @@ class Fork:
             os.close(number)
 
 
+def _unshare_memory() -> None:
+    """Small mappings, such as a lock's, become copies. A write to any other ends the process."""
+    with open("/proc/self/maps", "rb") as maps:
+        shared = [one[0] for one in map(bytes.split, maps) if one[1] in (b"rw-s", b"rwxs")]
+    for first, end in ([int(one, 16) for one in span.split(b"-")] for span in shared):
+        place = ctypes.c_void_p(first), ctypes.c_size_t(end - first)
+        C.mprotect(*place, mmap.PROT_READ)
+        if end - first <= MOST_COPIED_BYTES:
+            with open("/proc/self/mem", "rb", 0) as memory, contextlib.suppress(OSError):
+                copy = os.pread(memory.fileno(), end - first, first)
+                flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | MAP_FIXED
+                C.mmap(*place, mmap.PROT_READ | mmap.PROT_WRITE, flags, -1, ctypes.c_long(0))
+                ctypes.memmove(first, copy, len(copy))
+
+
 def confine(folder: str) -> None:
     """In a Fork. It is then as a task is: with one thread to compute, and a new temporary folder."""
-    with open("/proc/self/maps", "rb") as maps:
-        shared = [
-            line.split()[0].split(b"-") for line in maps if line.split()[1] in (b"rw-s", b"rwxs")
-        ]
-    for first, end in ([int(one, 16) for one in pair] for pair in shared):
-        C.mprotect(ctypes.c_void_p(first), ctypes.c_size_t(end - first), mmap.PROT_READ)
+    _unshare_memory()
     os.makedirs(folder, 0o700)
     os.environ["TMPDIR"] = tempfile.tempdir = folder
     if not vars(_native)["confine_fork"](folder):

@@ -8,7 +8,6 @@ import ctypes
 import errno
 import itertools
 import os
-import shutil
 import signal
 import struct
 import sys
@@ -111,23 +110,13 @@ def _files_in(folder: str) -> dict[str, object]:
 
 
 class Folder:
-    """A temporary folder, for one fork. It is left as that fork has found it."""
+    """The temporary folder, for one fork. It has only what the imports of its parent put there."""
 
-    _numbers = itertools.count()
-
-    def __init__(self, parents: str | None) -> None:
-        """The root's forks get new ones, and a warm copy's get its own, with what imports put there."""
-        self.path = parents or f"{WORKERS_FOLDER}/tmp-{os.getpid()}-{next(self._numbers)}"
-        self._files = _files_in(parents) if parents else None
-        if not parents:
-            with contextlib.suppress(OSError):  # The disk is full, and any use of it is void.
-                os.mkdir(self.path)
+    def __init__(self, path: str) -> None:
+        self.path, self._files = path, _files_in(path)
 
     def tidy(self) -> bool:
-        """Gives whether that could be done."""
-        if self._files is None:
-            shutil.rmtree(self.path, ignore_errors=True)
-            return True
+        """Leaves it as the fork has found it. Gives whether that could be done."""
         with contextlib.suppress(OSError):
             for path, facts in reversed(_files_in(self.path).items()):
                 if path not in self._files:
@@ -165,7 +154,9 @@ class Confinement:
     """An interpreter has one. It calls these in this order, but those for a fork only if it forks."""
 
     def __init__(self) -> None:
-        self._own: str | None = None  # The temporary folder, in a copy.
+        self._folders = (f"{WORKERS_FOLDER}/tmp-{os.getpid()}-{k}" for k in itertools.count())
+        self._folder = ""
+        self.is_tidy = False  # Otherwise the root takes a new folder, and a warm copy must end.
         self._disk: Disk  # Of the latest fork.
         os.environ.update(dict.fromkeys(FOLDERS, WORKERS_FOLDER))
         sys.addaudithook(_look_at_library)
@@ -194,19 +185,18 @@ class Confinement:
         self._watched = watched
 
     def before_fork(self) -> Folder:
-        self._disk = Disk((folder := Folder(self._own)).path)
-        return folder
+        if not self.is_tidy:
+            self._folder, self.is_tidy = next(self._folders), True
+            with contextlib.suppress(OSError):  # The disk is full, and any use of it is void.
+                os.mkdir(self._folder)
+        self._disk = Disk(self._folder)
+        return Folder(self._folder)
 
     def enter_fork(self, has_forks: bool) -> None:
-        os.environ["TMPDIR"] = tempfile.tempdir = self._own = self._disk.folder
+        os.environ["TMPDIR"] = tempfile.tempdir = self._folder
         if not has_forks:
             _forbid_forks()
             sys.addaudithook(self._disk.hear)
-
-    def resume(self, folder: Folder) -> None:
-        """In its parent, as it gives the fork a bundle."""
-        if self._disk.folder != folder.path:
-            self._disk = Disk(folder.path)
 
     def while_fork_runs(self) -> None:
         """In its parent, every SECONDS_BETWEEN_LOOKS."""

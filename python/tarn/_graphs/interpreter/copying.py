@@ -24,10 +24,11 @@ from . import NAME_ON_NODES, remaking
 
 Reduction = tuple[Any, ...]
 
-# Their functions keep nothing from one call to the next that could change a result.
+# Their functions keep nothing from one call to the next that could change a result. cytoolz
+# misspells its name in the compositions that Dask's reductions use.
 STATELESS = frozenset(
     """builtins operator _operator functools itertools collections copyreg math types datetime enum
-    re bottleneck cftime cloudpickle cytoolz dask dateutil flox numpy numpy_groupies pandas
+    re bottleneck cftime cloudpickle cytoolz cytooz dask dateutil flox numpy numpy_groupies pandas
     scipy tarn tlz toolz xarray""".split()
 )
 # Tarn's own, which the nodes don't import.

@@ -24,13 +24,16 @@ class _Link(ctypes.Structure):
 
 def loaded() -> dict[str, int]:
     """An address within each, by the path that it was loaded from."""
-    found, place = {}, ctypes.pythonapi._handle
-    while place:
-        link: Any = _Link.from_address(place)
-        if b"/" in link.name:
-            found[os.path.abspath(os.fsdecode(link.name))] = link.within
-        place = link.next
-    return found
+    places, pointer = [ctypes.pythonapi._handle], ctypes.c_void_p.from_address
+    while place := pointer(places[-1] + _Link.next.offset).value:
+        places.append(place)
+    return _described(tuple(places))
+
+
+@functools.lru_cache(1)
+def _described(places: tuple[int, ...]) -> dict[str, int]:
+    links: list[Any] = list(map(_Link.from_address, places))
+    return {os.path.abspath(os.fsdecode(one.name)): one.within for one in links if b"/" in one.name}
 
 
 def is_installed(path: str, packages: tuple[str, ...]) -> bool:

@@ -25,6 +25,7 @@ class Modules:
     ) -> None:
         self._installed, self._loaded, self._listed = installed, loaded, listed
         self._replaced, self._compiled, self._libraries = replaced, compiled, libraries
+        self._checked: set[str] = set()  # Libraries, in this process or before it was forked.
         self._refused: str | None = None
         self.lacks_world = False  # A plain bundle has asked for a module of the program's.
 
@@ -56,7 +57,7 @@ class Modules:
         """After a bundle, whose tasks may have caught a refusal."""
         if name := min(self._replaced & sys.modules.keys(), default=self._refused):
             raise RuntimeError(self._refusal(name))
-        for path in loaded():
+        for path in loaded().keys() - self._checked:
             # The loader may have found another file of that name.
             library = self._libraries.get(path) or self._libraries.get(os.path.basename(path))
             if library and not library.is_at(path):
@@ -66,3 +67,4 @@ class Modules:
                 )
             if not library and not is_installed(path, self._installed):
                 look_at(path)
+            self._checked.add(path)

@@ -68,7 +68,7 @@ class Copy:
         self._has_forks = has_forks
         down, up = os.pipe(), os.pipe()
         ctypes.CDLL(None).malloc_trim(0)  # The copy would duplicate each free page that it used.
-        self._folder, self.is_tidy = confinement.before_fork(), True
+        self._folder = confinement.before_fork()
         with warnings.catch_warnings(action="ignore"):
             self._child = os.fork()
         (reading, unused), (other, writing) = (up, down) if self._child else (down, up)
@@ -98,7 +98,6 @@ class Copy:
         os._exit(0)
 
     def run(self, code: bytes) -> Outcome:
-        confinement.resume(self._folder)
         try:
             self._say(code)
             while not select.select([self._in], [], [], SECONDS_BETWEEN_LOOKS)[0]:
@@ -121,7 +120,7 @@ class Copy:
             with contextlib.suppress(BrokenPipeError):
                 pipe.close()
         code = os.waitstatus_to_exitcode(os.waitpid(self._child, 0)[1])
-        self.is_tidy = self._folder.tidy()
+        confinement.is_tidy &= self._folder.tidy()
         return code
 
 
@@ -133,7 +132,6 @@ class Root:
         self._plain: Copy | None = None
         self._warm: Copy | None = None
         self._warmth: Warmth | None = None  # In that copy.
-        self._is_tidy = True  # Likewise.
         self._is_cold, self._misled = False, 0
         self._wanted, self._unloaded = set(PRELOADED[:2]), list(PRELOADED)
 
@@ -201,7 +199,6 @@ class Root:
             return fork.run(code)
         finally:
             fork.end()
-            self._is_tidy &= fork.is_tidy
 
     def _begin_graph(self) -> None:
         if not graph.modules:
@@ -232,7 +229,7 @@ class Root:
         try:
             self._begin_graph()
             self._warmth = self._warmth or Warmth()
-            if not self._is_tidy or not self._warmth.prepare():
+            if not confinement.is_tidy or not self._warmth.prepare():
                 return Outcome(is_declined=True)
         except BaseException:  # A fork of the root meets it too, if it matters.
             return Outcome(is_declined=True)

@@ -191,5 +191,6 @@ class Warmth:
             importlib.import_module(name)
         if compiled:
             _compile(compiled)
+        graph.modules.check()
         gc.freeze()
         return not (modules or is_new or compiled) or _unfit_for_forks() == self._at_first
