@@ -7,6 +7,7 @@
 #include "fuzz/target.hpp"
 #include "history/part.hpp"
 #include "simworld/random.hpp"
+#include "store/catalog/outcomes.hpp"
 
 namespace tarn::fuzz {
 
@@ -50,6 +51,13 @@ class Sampler {
     fill(fields);
   }
   void fill(history::Moment&) {}
+  void fill(catalog::Outcomes& value) {
+    for (auto left = random_.below(3); left > 0; --left) {
+      std::pair<CallId, catalog::Outcome> call;
+      fill(call);
+      static_cast<void>(value.once(call.first, 0, [&] { return call.second; }));
+    }
+  }
   void fill(Buffer& value) { value = Buffer::adopt(std::string(8 * random_.below(3), '\1')); }
 
   template <class Item, class T>
