@@ -62,7 +62,7 @@ class Fork:
         parent, own = os.getpid(), threading.get_native_id()
         others = {one.native_id or own for one in threading.enumerate()} - {own}
         mask = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
-        if child := vars(_native)["fork_program"](list(others)):
+        if child := _native.fork_program(list(others)):
             self._child = child
             os.close(asking)
             os.close(answers)
@@ -142,7 +142,7 @@ def confine(folder: str) -> None:
     _unshare_memory()
     os.makedirs(folder, 0o700)
     os.environ["TMPDIR"] = tempfile.tempdir = folder
-    if not vars(_native)["confine_fork"](folder):
+    if not _native.confine_fork(folder):
         raise OSError("this system can't confine a process")
     signal.pthread_sigmask(signal.SIG_SETMASK, ())
     for path in loaded():
