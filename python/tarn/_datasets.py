@@ -21,6 +21,7 @@ from tarn._lazy import LazyArray, is_dasks, lazy
 from tarn._members import keep_other_variables, split
 from tarn._near_times import wrap_alignment
 from tarn._origins import natives, refuse_two_instants, waive_origins
+from tarn._past_reads import first_reads
 from tarn._replacing import blame, check_past_reads, check_sources_keep_names
 from tarn._sharing import wrap_variables
 from tarn._staging import add_computed
@@ -198,12 +199,15 @@ def _save(
     step, origins = own_step(), natives(origins_in(members))
     if append_dim is not None and (len(members) > 1 or step):
         raise ValueError("arrays grow one at a time, and outside a step. Append each by itself")
+    only_saved = {one.name for one in past_reads_in(members) if one.name not in first_reads()}
     try:
         result = add(step.made, step.reads) if step else saved_alone(save_alone)
     except Conflict:
         for name, values in replacing.items():
             blame(values, name)
         raise
+    for name in only_saved:  # These values have left xarray, but not for the program.
+        first_reads().pop(name, None)
     if step:
         step.once_saved.append(waive)
     elif not isinstance(result, Array):  # An append leaves the array its name.

@@ -89,7 +89,7 @@ def test_ones_own_change_does_not_hide_a_rivals_day(own: str) -> None:
 
 
 def test_values_that_stay_in_xarray_are_no_conflict_for_others() -> None:
-    (tarn.load(tarn.open_dataarray(name := stored())) + 1).mean()
+    tarn.save(tarn.load(tarn.open_dataarray(name := stored())) + 1, new_name())
     rival(write, name)
     tarn.save(PLAIN, name, mode="w")
 
