@@ -10,6 +10,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/thresholds.hpp"
 #include "store/catalog/tiers.hpp"
 #include "worker/workspace/array.hpp"
 
@@ -173,7 +174,8 @@ class Arrays {
  private:
   std::shared_ptr<KnownArray> make(const catalog::ArrayInfo& info) {
     auto array = std::make_shared<KnownArray>(
-        workspace::ArraySpec{slots_++, info.id, info.name, info.type, info.layout});
+        workspace::ArraySpec{slots_, info.id, info.name, info.type, info.layout});
+    slots_ += 64 / threshold(Threshold::kSlotsInMask);
     most_blocks_ = std::max(most_blocks_, array->layout.block_count());
     return array;
   }
