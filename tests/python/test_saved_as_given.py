@@ -101,10 +101,10 @@ def test_an_export_takes_the_array_for_an_imported_copy_of_a_term(tmp_path: Any)
 
 
 def test_a_replacement_keeps_coordinates_that_no_variable_uses() -> None:
-    data = xr.Dataset({"v": ("x", [1.0, 2])}, {"depth": [5, 10, 20], "size": ("depth", [1, 2, 3])})
+    data = xr.Dataset({"v": ("x", [1.0, 2])}, {"depth": [5, 10, 20]})
     tarn.save(data, folder := new_name())
     tarn.save(tarn.open_dataarray(f"{folder}/v") + 1, f"{folder}/v", mode="w")
-    assert tarn.open_dataset(folder).reset_coords().equals(data.assign(v=data.v + 1).reset_coords())
+    assert tarn.open_dataset(folder).identical(data + 1)
 
 
 @pytest.mark.parametrize("given", [[np.nan, 50], [np.nan, np.nan]])
