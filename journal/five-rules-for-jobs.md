@@ -43,7 +43,7 @@ would then stop a job whose input is delivered anew each night. What a *writing*
 
 Format 7 kept a token for each settled name, and at the 8,193rd it ruled out all of its user's running steps. Forgetting and restoring jobs would have filled that table too. Now each user has a
 list of the last 16,384 rulings, and a step is bound by those after the one that it noted as it began. A ruling may cover a name, a job or a prefix.
-A program may also be between steps during a restore. So the one that saved a job's last step can save nothing until the first undone step has been saved again.
+A program may also be between steps during a restore. So none can save a new step until an undone one has been saved again, and the one that saved the last step must begin with the first.
 
 ## What can't be told
 

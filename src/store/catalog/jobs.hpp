@@ -86,8 +86,8 @@ struct Ledger {
     std::uint64_t forgotten = 0;  // So many steps have left, and their ages aren't used again.
     Program runner{};             // That saved the last step.
     bool opens_first = false;     // Each step wrote some array that was open before it began.
-    // The first step that a restore took back, until it is saved again. The program that had saved
-    // the later ones can save no other before it.
+    // The steps that a restore took back, in order and between newlines. No other can be saved
+    // before one of them, and the program that had saved the last must begin with the first.
     std::string undone;
     Program outrun{};
     TARN_FIELDS(inputs, parted, forgotten, runner, opens_first, undone, outrun)

@@ -13,7 +13,7 @@ using Suspicion = Ledger::Suspicion;
 bool erase_steps(Ledger& ledger, std::string_view step, bool is_prefix) {
   const auto is_named = [&](const auto& item) {
     const std::string_view own = without_language(item.first);
-    return is_prefix ? own.starts_with(step) : own == step;
+    return is_prefix ? own.starts_with(step) : own == without_language(step);
   };
   for (const auto& item : ledger.later.inputs)
     if (is_named(item)) ledger.later.forgotten += ledger.steps.erase(item.first);
@@ -32,13 +32,14 @@ void accept_stranded(Ledger& ledger) {
 }
 
 void note_undone(Ledger& restored, const Ledger& later) {
-  if (!restored.steps.contains(later.later.undone)) restored.later.undone = later.later.undone;
-  std::uint64_t first = UINT64_MAX;
-  for (const auto& [step, age] : later.steps) {
-    if (age >= first || restored.steps.contains(step)) continue;
-    first = age;
-    restored.later.undone = step;
-  }
+  std::multimap<std::uint64_t, std::string_view> undone;
+  for (const auto& [step, age] : later.steps)
+    if (!restored.steps.contains(step)) undone.emplace(age, step);
+  // If the backup has steps that the job lacks, it is of another run, whose next step may be any.
+  if (later.steps.size() - undone.size() < restored.steps.size()) return;
+  for (const auto& [age, step] : undone) (restored.later.undone += '\n') += step;
+  restored.later.undone +=
+      later.later.undone.empty() && !undone.empty() ? "\n" : later.later.undone;
   restored.later.outrun =
       later.later.runner != Program::kUnknown ? later.later.runner : later.later.outrun;
 }
@@ -127,9 +128,8 @@ void Ledgers::accept_arrays(const std::string& user, Ledger& ledger, std::option
   for (auto& [step, inputs] : ledger.later.inputs) {
     for (auto& [name, input] : inputs) {
       const Holder holder = present.named(user, name);
-      const bool is_alone = without_language(step).empty();
-      if (is_replaced(ledger, name, {input, is_alone}, holder) && covers_coming(holder))
-        input = is_alone ? origin_of(holder.array) : holder.array;
+      if (is_replaced(ledger, name, {input, true}, holder) && covers_coming(holder))
+        input = origin_of(holder.array);
     }
   }
 }

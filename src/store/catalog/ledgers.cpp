@@ -60,6 +60,12 @@ Status stranded(const StepName& name, const Ledger& ledger) {
   return status;
 }
 
+std::size_t place_among_undone(const Ledger& ledger, const StepName& name) {
+  const std::string& undone = ledger.later.undone;
+  return std::min(undone.find('\n' + name.step + '\n'),
+                  undone.find('\n' + name.step_in_other_language() + '\n'));
+}
+
 Status with_hint_to_release(Status status) {
   status.message += ". A job may remove what it has finished with by remove_intermediate()";
   return status;
@@ -226,8 +232,7 @@ Status Ledgers::check_skip(const JobKey& key, const Ledger& ledger, const StepNa
   if (const auto inputs = ledger.later.inputs.find(name.step);
       inputs != ledger.later.inputs.end()) {
     for (const auto& [input, array] : inputs->second) {
-      if (!is_replaced(ledger, input, {array, name.is_alone}, present.named(key.first, input)))
-        continue;
+      if (!is_replaced(ledger, input, {array, true}, present.named(key.first, input))) continue;
       return fault(Code::kInvalid,
                    "it was saved before, when it read \"{0}\" and wrote nothing, and another array "
                    "is now \"{0}\". So it can neither be skipped nor run, and nothing was written. "
@@ -265,6 +270,7 @@ Status Ledgers::check_open(const std::string& user, const std::string& step,
   const JobKey key{user, StepName(step).job};
   const Ledger& ledger = jobs_.at(key);
   if (open.empty() || !ledger.later.opens_first || ledger.is_accepted_bare ||
+      ledger.later.inputs.contains(StepName(step).step) ||
       std::ranges::any_of(open, [&](ArrayId array) { return listers_of(array).contains(key); }))
     return {};
   return fault(Code::kInvalid,
@@ -303,22 +309,27 @@ Status Ledgers::check_writes(const JobKey& key, const StepName& name, const Uses
   }
   for (const auto& [array_name, array] : uses.before) {
     if (!unaccounted_.contains(array) || is_vouched(key, array_name, array)) continue;
-    return fault(Code::kInvalid,
-                 "\"{}\" may hold steps that no job here lists, as a loss was accepted for it, or "
-                 "named steps wrote what it was imported or copied from. Nothing was written. "
-                 "Leave the steps that it holds out of your job, and then run `tarn accept "
-                 "--resume-steps {}`",
-                 array_name, for_shell(array_name));
+    return fault(
+        Code::kInvalid,
+        "\"{}\" may hold steps that no job here lists, as a loss was accepted for it, or "
+        "named steps wrote what it was imported or copied from. Nothing was written. "
+        "Leave the steps that it holds out of your job, and then run `tarn accept "
+        "--resume-steps {}`. If your program makes it anew in each run, name the array that it is "
+        "made from, or delete the attribute _TarnNamedSteps of the file that it reads",
+        array_name, for_shell(array_name));
   }
   const auto job = jobs_.find(key);
   if (!is_strict() || job == jobs_.end()) return {};
   const Ledger& ledger = job->second;
-  if (!ledger.later.undone.empty() && ledger.later.outrun == uses.program &&
-      uses.program != Program::kUnknown && ledger.later.undone != name.step)
-    return fault(Code::kInvalid,
-                 "a restore has taken the job back to before \"{}{}\", which this program had "
-                 "passed. Nothing was written. Start the program again",
-                 key.second, without_language(ledger.later.undone));
+  if (!ledger.later.undone.empty() && uses.program != Program::kUnknown) {
+    const std::size_t place = place_among_undone(ledger, name);
+    if (ledger.later.outrun == uses.program ? place != 0 : place == std::string::npos)
+      return fault(Code::kInvalid,
+                   "a restore has taken back steps of the job \"{}\", and this program has gone "
+                   "past them. Nothing was written. Start it again. To go on without those steps, "
+                   "run `tarn job accept {}`",
+                   key.second, for_shell(key.second));
+  }
   const auto twin = ledger.steps.find(name.step_in_other_language());
   for (const auto& [array_name, array] : uses.before) {
     if (ledger.later.parted.contains(array))
@@ -386,13 +397,13 @@ void Ledgers::save(const std::string& user, const NamedStep& step, const Uses& u
   ledger.steps.emplace(name.step, age);
   users_[user].bytes += item_bytes(name.step);
   ledger.later.runner = uses.program;
-  if (ledger.later.undone == name.step) ledger.later.undone.clear();
+  if (place_among_undone(ledger, name) != std::string::npos) ledger.later.undone.clear();
   Named inputs;
   for (const auto& [input, array] : uses.read)
     if (!ledger.has_written || !ledger.arrays.contains(input) ||
         resolved(ledger.arrays.at(input)) != array)
-      inputs[input] = own(array);
-  if (!inputs.empty()) {
+      inputs[input] = origin_of(array);
+  if (step.is_idle && is_strict()) {
     users_[user].bytes += input_bytes(name.step, inputs);
     ledger.later.inputs[name.step] = std::move(inputs);
   }
@@ -406,7 +417,9 @@ void Ledgers::save(const std::string& user, const NamedStep& step, const Uses& u
                   .first_age = age,
                   .is_needed = !step.is_idle && !is_hidden(array_name)};
     if (is_strict() && !step.is_idle) {
-      if (uses.before.contains(array_name)) listed.later.first = uses.before.at(array_name);
+      if (uses.before.contains(array_name))
+        listed.later.first =
+            origin_of(origins_.contains(array) ? array : uses.before.at(array_name));
       listed.later.is_vouched = unaccounted_.contains(array);
     }
     list(key, array_name, listed);
@@ -470,9 +483,13 @@ JobRecords Ledgers::records(const std::string& user) const {
   for (const auto& [key, ledger] : jobs_) {
     if (!user.empty() && key.first != user) continue;
     Ledger& copy = all.jobs[key] = ledger;
-    for (auto& [name, listed] : copy.arrays) listed.array = resolved(listed);
+    for (auto& [name, listed] : copy.arrays) {
+      listed.array = resolved(listed);
+      if (listed.array != Ledger::kVacant)
+        listed.later.first = resolved({listed.later.first, true});
+    }
     for (auto& [step, inputs] : copy.later.inputs)
-      for (auto& [name, array] : inputs) array = resolved({array, without_language(step).empty()});
+      for (auto& [name, array] : inputs) array = resolved({array, true});
   }
   return all;
 }

@@ -56,8 +56,8 @@ class Ledgers {
                     const std::set<ArrayId>& open) const;
   // It must have passed check().
   void save(const std::string& user, const NamedStep& step, const Uses& uses);
-  // Steps that are jobs by themselves can't share a ledger. So if one replaces an array by a
-  // formula of it, that counts for the others as a write in place.
+  // A step has replaced an array by a formula of it. That counts as a write in place for steps that
+  // are jobs by themselves, as they can't share a ledger, and for those that only read it.
   void succeed(ArrayId old, ArrayId successor);
   // kExists if a step of this name is saved. Otherwise it rules out the tries that have begun.
   Status settle(const std::string& user, const std::string& name, std::uint64_t drawn,

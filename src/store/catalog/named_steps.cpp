@@ -79,8 +79,16 @@ Status Directory::save_step_of(const Publish& publish, const Origin& origin) {
     const bool is_continued = step.continued.contains(old);
     if (ledgers_.is_strict() && (is_named || is_continued))
       ledgers_.note_heir(old, uses.after.at(name));
-    if (is_named && is_continued && StepName(step.name).is_alone)
+    if (is_named && is_continued && (ledgers_.is_strict() || StepName(step.name).is_alone))
       ledgers_.succeed(old, uses.after.at(name));
+  }
+  // What is saved from one array of its own shape may as well be a copy of that.
+  if (const auto& read = publish.terms.premises.arrays;
+      !is_named && ledgers_.is_strict() && read.size() == 1) {
+    const ArrayInfo* source = find(*read.begin());
+    for (const auto& [name, array] : uses.after)
+      if (source != nullptr && source->layout.extents == find(array)->layout.extents)
+        ledgers_.note_heir(source->id, array);
   }
   if (!is_named) return {};
   if (step.is_idle && ledgers_.is_strict()) {
@@ -120,8 +128,19 @@ Status Directory::change_job(const ChangeJob& change, const Origin& origin) {
   if (!origin.user.empty() && key.first != origin.user)
     return fault(Code::kDenied, "only the operator's key can change another user's job");
   count_change();
-  if (change.kind == ChangeJob::Kind::kForget)
+  if (change.kind == ChangeJob::Kind::kForget) {
+    // A job may have the name of another's step. While that step's error advises the command, the
+    // command means the step. With its language in front, the name is that of no job.
+    const std::string step = std::string(kPythonsPrefix) + key.second;
+    const auto is_refused = [&](const std::string& name) {
+      return ledgers_.check(key.first, {name}, {}, present()).code == Code::kInvalid;
+    };
+    if (ledgers_.is_strict() && !change.terms.only_own_changes && !change.is_prefix &&
+        !StepName(step).is_alone && (is_refused(key.second) || is_refused(step)) &&
+        ledgers_.forget({key.first, step}, false, present()).ok())
+      return {};
     return ledgers_.forget(key, change.is_prefix, present());
+  }
   if (change.kind != ChangeJob::Kind::kAccept) {
     if (Status status = check_owned(change.subject, origin); !status.ok()) return status;
     const ArrayId array = entries_.at(change.subject).array.id;
