@@ -6,6 +6,7 @@ and many end with the finer rules that the manual leaves out.
 
 ## The nightly run
 
+- [What the fixes since 0.6.0 cost](cost-of-the-fixes-since-0.6.0.md)
 - [Where the nightly's time goes on 400 machines](where-the-time-goes.md)
 - [What a machine pays for the nightly run](machine-budget.md)
 - [The nightly run's budget](nightly-budget.md)
@@ -23,6 +24,9 @@ and many end with the finer rules that the manual leaves out.
 
 ## Loops and steps
 
+- [Comparing a replay with the first run](comparing-replays.md)
+- [Loops that are made of several](loops-of-parts.md)
+- [Checks before a commit, and drawn thresholds](checks-before-a-commit.md)
 - [Groundwork for the engine](engine-groundwork.md)
 - [What the loop engine's shortcuts assume](engine-shortcuts.md)
 - [One runner for steps](one-runner-for-steps.md)
@@ -86,6 +90,7 @@ and many end with the finer rules that the manual leaves out.
 
 ## A body's variables and surroundings
 
+- [What a body still sees otherwise than a plain loop](what-a-body-still-sees.md)
 - [Globals that main changed](globals.md)
 - [The state of a body's thread and process](ambient-state.md)
 - [Telling whether an initialiser only gives a value](rehearsals.md)
@@ -118,11 +123,13 @@ and many end with the finer rules that the manual leaves out.
 
 ## Named steps
 
+- [Five rules for jobs, with one owner each](five-rules-for-jobs.md)
 - [A ledger for each job](ledger.md)
 - [Named steps go by two kinds of evidence](named-steps-need-proof.md) (**superseded** by [ledger](ledger.md))
 
 ## Replication and recovery
 
+- [Rollbacks that stay unseen](rollbacks-that-stay-unseen.md)
 - [Replication and the shared log](replication.md)
 - [Placing replicas, and moving them](replica-placement.md)
 - [Splitting groups](splits.md)
@@ -142,6 +149,8 @@ and many end with the finer rules that the manual leaves out.
 
 ## Python and files
 
+- [One world for a graph, and a witness beneath it](world-and-witness.md)
+- [A replacement depends on its thread's first read of the array](past-reads.md)
 - [Files and Python](files.md)
 - [How an export restores exactly](exact-backups.md)
 - [Imports and exports on the nodes](imports-on-nodes.md)
@@ -155,6 +164,7 @@ and many end with the finer rules that the manual leaves out.
 
 ## Operating
 
+- [Bounding what users keep outside arrays](unsaved-bytes.md)
 - [Recording where a run's time goes](history.md)
 - [Catalogs of many arrays](large-catalogs.md)
 - [Who may touch an array](access-control.md)
@@ -166,6 +176,8 @@ and many end with the finer rules that the manual leaves out.
 
 ## Checking
 
+- [A hole in the promises' kit](hole-in-the-promises-kit.md)
+- [An independent check of clients' records on 0.6.0](second-check-of-0.6.0.md)
 - [A gate of 20 minutes](gate.md)
 - [Making CI quick](quick-ci.md) (partly **superseded** by [gate](gate.md))
 - [Checking the store in a simulator](simulator.md)
