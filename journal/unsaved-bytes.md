@@ -32,7 +32,7 @@ The node that receives an upload judges it, and its peers' copies count only aga
 ## Whose deleted arrays go
 
 Taking only the asker's own would let anybody block a disk with deleted arrays, which no quota refuses. A lab whose users replace their results daily would then fail its nightly run.
-So another user's go in three cases: if they pass that user's quota, for the operator or the reserved class, and for a refused save by a user who keeps less on the short disks than they take.
+So another user's go in three cases: if they pass that user's quota, for the operator or the reserved class, and for a refused save of a class above the owner's or by a user who keeps less on the short disks than they take.
 A spill never has that last right, as its bytes are gone by the time that it asks. When a disk is only nearly full, whoever holds most on it counts as the asker.
 
 That rule still lost Ann's array in 4 of 17 runs, each time, where it was traced, within 2 s of the end of Bob's spill. The nodes had yet to measure their disks again, and Bob held nothing. So a shortage must now last 2 s

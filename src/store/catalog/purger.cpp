@@ -109,7 +109,10 @@ void Purger::ask_nodes() {
     question.need = std::max(question.need, request.need);
     question.program_class = std::max(question.program_class, request.program_class);
     pressure.users.insert(user);
-    if (request.need == RoomFor::kWrite) pressure.savers.insert(user);
+    if (request.need == RoomFor::kWrite) {
+      pressure.savers.insert(user);
+      pressure.highest_save = std::max(pressure.highest_save, request.program_class);
+    }
     pressure.is_urgent |= user.empty() || request.program_class == ProgramClass::kReserved;
   }
   const auto answer = [this, askers = std::exchange(unasked_, {})](const Result<bool>& is_coming) {
@@ -208,6 +211,7 @@ std::set<ArrayId> Purger::choose(const Disks& disks, Pressure pressure) const {
   const std::set<std::string> beyond = users_beyond_quotas(replica_.state());
   const auto may_lose = [&](const std::string& owner) {
     return pressure.is_urgent || pressure.users.contains(owner) || beyond.contains(owner) ||
+           pressure.highest_save > highest_class(replica_.state().map(), owner) ||
            std::ranges::any_of(pressure.savers,
                                [&](const auto& user) { return deleted[owner] > in_all[user]; });
   };

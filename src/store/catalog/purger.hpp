@@ -25,8 +25,8 @@ struct IsShortOfRoom {
 };
 
 // Room for a user comes from their own deleted arrays. Another's go only if they pass their owner's
-// quota, for the operator or the reserved class, or for a save by a user who has less on the short
-// disks than they take. Works only on the catalog's leader.
+// quota, for the operator or the reserved class, or for a save of a class above their owner's or by
+// a user who has less on the short disks than they take. Works only on the catalog's leader.
 class Purger {
  public:
   Purger(net::Transport& transport, Replica& replica, Janitor& janitor, Unfinished& unfinished,
@@ -51,7 +51,8 @@ class Purger {
   struct Pressure {
     std::set<std::string> users;   // If there are none, it is whoever holds most.
     std::set<std::string> savers;  // Those of them whose writes were refused.
-    bool is_urgent = false;        // Anybody's deleted arrays may go.
+    ProgramClass highest_save = ProgramClass::kBackground;
+    bool is_urgent = false;  // Anybody's deleted arrays may go.
   };
   struct Asker {
     MakeRoom request;
