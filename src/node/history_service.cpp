@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <cmath>
+#include <set>
 
 namespace tarn::node {
 namespace {
@@ -64,10 +65,18 @@ void HistoryService::keep(const net::Caller& caller, history::KeepRun message, c
   store({caller.user, std::move(message.summary), false, message.run}, done);
 }
 
-void HistoryService::follow(NodeId self, const std::vector<NodeId>& catalog) {
+// A move may replace all the nodes at once, and the old ones leave soon after. So a newcomer asks
+// as the move begins, and again at its end, for the runs that came meanwhile.
+void HistoryService::follow(NodeId self, const std::vector<NodeId>& catalog,
+                            std::vector<NodeId> holders) {
   const bool keeps_runs = std::ranges::count(catalog, self) > 0;
-  if (!std::exchange(lacks_runs_, !keeps_runs) || !keeps_runs) return;
-  for (const NodeId peer : catalog)
+  const bool is_newcomer =
+      std::ranges::count(holders, self) > 0 && std::ranges::count(holders_, self) == 0;
+  std::set<NodeId> peers(holders.begin(), holders.end());
+  peers.insert(holders_.begin(), holders_.end());
+  holders_ = std::move(holders);
+  if (!std::exchange(lacks_runs_, !keeps_runs) || !(keeps_runs || is_newcomer)) return;
+  for (const NodeId peer : peers)
     if (peer != self) fetch_from(peer, kTriesToList);
 }
 

@@ -13,9 +13,9 @@ class HistoryService {
   HistoryService(net::Transport& transport, os::Path folder);
 
   void client_closed(const net::Caller& client) { running_.erase(client.client); }
-  // Fetches the records that the catalog's other nodes have, if this node has become one of them or
-  // has lost its own.
-  void follow(NodeId self, const std::vector<NodeId>& catalog);
+  // Fetches the records of the catalog's other holders, if this node is to become one of its nodes,
+  // has become one or has lost its own. The holders include both ends of a move.
+  void follow(NodeId self, const std::vector<NodeId>& catalog, std::vector<NodeId> holders);
 
  private:
   void fetch_from(NodeId peer, int tries_left);
@@ -32,6 +32,7 @@ class HistoryService {
   net::Transport& transport_;
   Scheduler& loop_;
   bool lacks_runs_;
+  std::vector<NodeId> holders_;  // In the last map.
   RunArchive archive_;
   std::deque<Task> turns_;
   std::map<std::uint64_t, std::pair<std::string, std::uint64_t>> running_;  // By client.

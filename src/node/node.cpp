@@ -286,7 +286,7 @@ class Node {
     }
     if (options_.own_cores) cores_.keep_among(nodes, options_.id, cluster_.threads);
     transport_->set_nodes(std::move(nodes));
-    history_->follow(options_.id, map.catalog);
+    history_->follow(options_.id, map.catalog, catalog::holders_of(map, kCatalogGroup));
     check_keys();
     if (!supervisor_) return;
     supervisor_->keys_changed();
