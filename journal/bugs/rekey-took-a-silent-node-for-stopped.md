@@ -6,4 +6,4 @@
 - **Fix:** a node has stopped only if its folder is at hand and not in use, or if its machine refuses its port. Keys are replaced behind their links, for their owners. Each leader of the catalog logs a mark of its key, and a new mark revokes all users' keys.
 - **Test:** `users/rekey_succeeds_beside_running_nodes`.
 - **Cost:** a machine that is off can't be told from one that is cut off, so the operator must name it with `--off`.
-- **Left:** a node that is started with its host's old copy of `node.key` still takes the old keys. No other node hears it.
+- **Left:** a node that is started with its host's old copy of `node.key` still takes the old keys. No other node hears it. (`users/node_with_its_old_key_serves_after_a_rekey`)
