@@ -16,17 +16,18 @@ class BackupAges {
  public:
   BackupAges(NodeId self, const Entries& entries, LogIndex commit);
 
-  const BackupEras& own() const { return own_; }
+  BackupEras own_for(NodeId asker) const;
   void hear(NodeId node, const BackupEras& eras) { heard_[node] = eras; }
 
-  // Whether another voter has a restart of all voters that this replica lacks.
+  // Whether another voter has a restart that this replica took part in, and lacks.
   bool lacks_a_restart() const;
   // Whether all voters have been heard, and none has an era that this replica lacks.
   bool is_as_old_as_all() const;
 
  private:
-  BackupEras own_;
-  std::vector<NodeId> others_;  // Empty unless it votes.
+  LogIndex last_ = 0;
+  std::map<NodeId, LogIndex> last_restarts_;  // That each node took part in.
+  std::vector<NodeId> others_;                // Empty unless it votes.
   std::map<NodeId, BackupEras> heard_;
 };
 

@@ -32,8 +32,8 @@ struct Position {
 
 struct EraCause {
   static constexpr std::uint32_t kSinceFormat = 6;
-  bool is_restart_of_all = false;  // Every voter had just reported with its log whole.
-  TARN_FIELDS(is_restart_of_all)
+  std::vector<NodeId> restarted;  // The voters, if each had just reported with its log whole.
+  TARN_FIELDS(restarted)
 };
 
 // The first entry of a leader whose log has no term from after its own start. Disks are restored
@@ -176,7 +176,7 @@ enum class Condition : std::uint8_t {
 // Where the last eras of an adopted log began, or 0.
 struct BackupEras {
   LogIndex last = 0;
-  LogIndex last_restart = 0;  // Of all voters. It is committed.
+  LogIndex last_restart = 0;  // Of all voters, among them the asker. It is committed.
   TARN_FIELDS(last, last_restart)
 };
 

@@ -300,7 +300,7 @@ class Raft {
   // 0.
   std::map<NodeId, Incarnation> vetted_;
   Term term_at_start_ = 0;  // The highest that any reporter had when the replica first knew enough.
-  EraCause cause_of_era_;   // If this replica is the one to begin it.
+  bool have_all_restarted_ = false;  // For the cause of an era that this replica begins.
   std::optional<BackupAges> backup_ages_;
   LogIndex floor_at_start_ = 0;  // No later entry was committed before this incarnation began.
   // Set from an accepted loss until this replica leads, or has a commit of its leader's term.

@@ -122,7 +122,8 @@ Entry Raft::first_entry() const {
   const Term last = local_.entries.last().term;
   if (last > term_at_start_ && epoch_of(last) == epoch_of(local_.term))
     return {local_.term, members};
-  return {local_.term, NewEra{members, incarnation_ + local_.term, cause_of_era_}};
+  const EraCause cause = have_all_restarted_ ? EraCause{members.voters} : EraCause{};
+  return {local_.term, NewEra{members, incarnation_ + local_.term, cause}};
 }
 
 bool Raft::may_have_lost_beyond(Position last) const {

@@ -145,7 +145,7 @@ void Raft::on(NodeId from, const Query& query) {
   Report answer = report(query.asker);
   answer.log = excerpt_of(local_.entries, local_.commit);
   answer.contradicts = is_rival;
-  if (backup_ages_) answer.backup = backup_ages_->own();
+  if (backup_ages_) answer.backup = backup_ages_->own_for(from);
   answer.lacks_data = lacks_data_of(query.log);
   answer.dropped =
       std::max(tombstone_ ? tombstone_->last_for(query.log) : Position{}, latest_of_strangers());
@@ -206,7 +206,7 @@ void Raft::review_survey() {
   if (verdict->after_loss) lost_after_ = verdict->floor;
   if (std::exchange(recovery.verdict, verdict)) return check_floor();
   term_at_start_ = verdict->term;
-  cause_of_era_ = {verdict->is_of_all};
+  have_all_restarted_ = verdict->is_of_all;
   enter_term(verdict->term);
   check_floor();
   if (auto held = std::exchange(recovery.held, std::nullopt)) {
