@@ -7,3 +7,4 @@
 - **Test:** `users/rekey_succeeds_beside_running_nodes`.
 - **Cost:** a machine that is off can't be told from one that is cut off, so the operator must name it with `--off`.
 - **Left:** a node that is started with its host's old copy of `node.key` still takes the old keys. No other node hears it. (`users/node_with_its_old_key_serves_after_a_rekey`)
+  An earlier release's catalog has no mark, so a key that is replaced before this release's first start leaves the ended keys listed as valid, though they are refused. The cure needs a new field in `node.key`. (`users/rekey_at_an_upgrade_lists_ended_keys_as_valid`)

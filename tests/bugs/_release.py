@@ -18,6 +18,8 @@ def adopted(commit: str) -> Cluster:
         shutil.rmtree(node)
     with tarfile.open(RELEASE / f"{commit}.tar.xz") as archive:
         archive.extractall(cluster.dir)
+    for node in cluster.dir.glob("*/node-?"):
+        node.rename(cluster.dir / node.name)
     file = cluster.dir / "cluster.toml"
     (member,) = cluster.dir.glob("node-0/store/*.member")
     identity = re.findall(r"of-cluster-(\w+)", member.name)[0]
