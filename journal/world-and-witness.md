@@ -15,7 +15,7 @@ A graph has one pickle of the program's modules and of whatever its bundles shar
 | all functions and objects in the world | not built. Each interpreter would load every task's own arrays |
 | **what code names, and a stand-in for the rest** | chosen. Any use of a stand-in fails the bundle, even if that is caught, and the graph runs again with the value |
 
-- Numbers and short texts always travel, so `is None` is right for any global. `type(x) is dict` on a stand-in is wrong unseen.
+- Numbers and short texts always travel, so `is None` is right for any global. `type(x)` of a stand-in is wrong unseen, so [more travels](bugs/first-faults-of-the-world.md) where that is likely.
 - An object joins the world if it is a class, a global, a bare `object()`, or code that two bundles call. Any other is copied for each bundle.
 - Globals are set in the order in which they were defined, code first. cloudpickle fills a function's globals while its class is half made, and a key then gets the wrong hash.
 - The hooks of the program's metaclasses and bases don't run again, as their registries are copied.
@@ -46,3 +46,9 @@ A first form used `_Fork` whenever the program had threads, for fear of OpenBLAS
 then didn't end in 120 s, for a cause that was not traced. Now one native call holds the GIL until the other threads are asleep, and uses `fork`. The program gives up on a fork that is idle.
 
 The tests of isolation and two fault tests keep state or look at their own process on purpose, so they exempt their functions.
+
+## Cost
+
+Tarn's side of 24 jobs of `bench/dask` at scale 0.15, old and new in turn, once, on four cores of a machine with a load near 80: the geometric mean was 1.07 of 0.6.0's
+in a fresh program, and 1.03 in a running one. The two witnessed jobs took 1.2 to 1.4 times as long. A first run gave 1.09 and 1.20, as each bundle described all its
+libraries, each graph made folders, and a misspelt name in cytoolz made Dask's sums seem not plain. Only `eofs` gave other bits than with 0.6.0, which was not looked into.

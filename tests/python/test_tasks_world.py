@@ -160,6 +160,28 @@ NAMES -= {f"name{k}" for k in range(5, 290)}
 SOME, FIXED = set(KEYS), frozenset(NAMES)
 def answer(): return list(NAMES), [KEYS.index(one) for one in SOME], list(FIXED), NAMES == FIXED
 """,
+    "sets that their items refer to": """
+import copy
+class Gauge: pass
+NETWORK, FEW = {Gauge() for _ in range(2000)}, frozenset(Gauge() for _ in range(5))
+for k, one in enumerate(NETWORK): one.k, one.group = k, NETWORK
+for k, one in enumerate(FEW): one.k, one.group = k, FEW
+def answer():
+    return [[(one.k, one.group is all) for one in all] for all in (NETWORK, FEW)], len(copy.deepcopy(FEW))
+""",
+    "values that are found by name, and known by their type": """
+import sys
+class Limit: pass
+pair, table, limit, long = (1, 2), {"a": [Limit()]}, Limit(), list(range(5000))
+THIS = sys.modules[__name__]
+def answer(): return [type(getattr(THIS, name)).__name__ for name in ("pair", "table", "limit", "long")]
+""",
+    "patterns for values that are found by name": """
+pair, long = (1, 2), dict.fromkeys(range(5000))
+def answer():
+    match globals()["long"]:
+        case {7: None}: return type(globals()["pair"]) is tuple
+""",
     "names that are computed": """
 import sys
 TABLE_a, TABLE_b, TABLE_c, TABLE_d = [1], {2: 3}, (4,), [5]

@@ -1,7 +1,8 @@
 """Makes a graph's world, as interpreter/world.py describes it.
 
-Every module of the program's is in it, with its numbers and short texts. Any other global is sent
-if the tasks' code names it. If a task finds one in another way, the graph runs again with that too.
+Every module of the program's is in it, with its numbers and short texts. One that tasks
+reach has its small tables too, and all but its large arrays if they look attributes up. Any other
+global is sent if their code names it. If a task uses one more, the graph runs again with that too.
 """
 
 import collections
@@ -33,6 +34,7 @@ MOST_UNASKED_BYTES = 4096
 MOST_SINGLE_MISSES = 2  # In one module. Then all of it is sent, but for large arrays.
 LARGE_BYTES = 1 << 20
 LEFT_OUT = "__builtins__ __loader__ __spec__ __warningregistry__ __path__".split()
+LOOKING_UP = {"getattr", "vars", "__dict__", "attrgetter", "getmembers"}
 ASKED_BY_PYTHON = "__all__", "__getattr__", "__dir__"
 
 
@@ -49,6 +51,10 @@ def _imports_in(code: types.CodeType) -> list[str]:
     return found
 
 
+def _is_large(value: object) -> bool:
+    return type(value) is np.ndarray and value.nbytes > LARGE_BYTES
+
+
 def _rank_of(value: object) -> int:
     """To unpickle an object may run code, which may need other globals."""
     kind = type(value)
@@ -62,6 +68,7 @@ class _Space:
         self.live, self.contents = live, dict(live)
         self.module = Recipe(world.blank, str(live.get("__name__")), known_as)
         self.wanted: set[str] = set()
+        self.has_code = False
         self.is_reached = False  # Tasks may have its module, and so ask for any attribute.
 
 
@@ -100,7 +107,7 @@ class Sender(Copier):
 
     def _of_absent(self, value: object, why: str) -> copying.Reduction:
         self.is_stateful = True
-        return world.AbsentCode if callable(value) else world.Absent, (TypeError(why),)
+        return world.stand_in_for(value), (TypeError(why),)
 
 
 class _Scout(Sender):
@@ -144,8 +151,7 @@ class Sending:
             self.number_of(live)
             misses = [name for home, name in self._needed if home == id(live)]
             for name, value in space.contents.items():
-                is_large = type(value) is np.ndarray and value.nbytes > LARGE_BYTES
-                is_with_all = len(misses) > MOST_SINGLE_MISSES and not is_large
+                is_with_all = len(misses) > MOST_SINGLE_MISSES and not _is_large(value)
                 if name in misses or name in ASKED_BY_PYTHON or is_with_all:
                     self._want(space, name)
         return self._spaces[id(live)]
@@ -177,6 +183,7 @@ class Sending:
             if is_installed or not may_keep_state(function):
                 return False
         space = self._add_space(live, [])
+        space.has_code = True
         for name in named:
             self._want(space, name)
         for name in _imports_in(function.__code__):
@@ -213,8 +220,15 @@ class Sending:
 
     def _implied(self) -> Iterator[object]:
         for space in list(self._spaces.values()):
-            for name in self._words & space.contents.keys() if space.is_reached else ():
-                self._want(space, name)
+            is_open = space.is_reached and space.live.get("__name__") != "__main__"
+            is_whole = is_open and not self._words.isdisjoint(LOOKING_UP)
+            for name, value in space.contents.items() if space.is_reached or space.has_code else ():
+                is_asked = space.is_reached and name in self._words
+                is_small = (
+                    type(value) not in ATOMS and name[:1] != "_" and copying.is_data(value, 2)
+                )
+                if is_asked or is_small or (is_whole and not _is_large(value)):
+                    self._want(space, name)
         if "__subclasses__" in self._words:
             for kind in [one for one in self._classes if one in remaking.tokens]:
                 yield from type.__subclasses__(kind)
@@ -224,6 +238,7 @@ class Sending:
 
     def explore(self) -> None:
         scout = _Scout(self)
+        self._waiting.append(None)
         while self._waiting:
             while self._waiting:
                 scout.dump(self._waiting.pop())
@@ -243,7 +258,7 @@ class Sending:
         """Globals are set in the order in which the program first set them, as far as can be."""
         steps, later = [], []
         for home, space in self._spaces.items():
-            present, absent = {}, dict[int, tuple[list[str], bool]]()
+            present, absent = {}, dict[int, tuple[list[str], type]]()
             if "__path__" in space.contents:
                 present["__path__"] = list(space.contents["__path__"])
             for name, value in space.contents.items():
@@ -253,7 +268,7 @@ class Sending:
                 if is_small or id(value) in self.stand_ins:
                     present[name] = value
                     continue
-                absent.setdefault(id(value), ([], callable(value)))[0].append(name)
+                absent.setdefault(id(value), ([], world.stand_in_for(value)))[0].append(name)
                 if id(value) in self.members:
                     rank = _rank_of(value), (home, name) not in self._needed
                     later.append((rank, Recipe(operator.setitem, space.live, name, value)))

@@ -101,10 +101,10 @@ def owner_of(array: Any) -> Any:
     return owner if is_whole and array.size and not owner.dtype.hasobject else None
 
 
-def _is_data(value: Any, depth: int = 4) -> bool:
+def is_data(value: Any, depth: int = 4) -> bool:
     if type(value) in (tuple, list, dict) and depth and len(value) < 100:
         items = [*value, *value.values()] if type(value) is dict else value
-        return all(_is_data(one, depth - 1) for one in items)
+        return all(is_data(one, depth - 1) for one in items)
     return type(value) in ATOMS
 
 
@@ -152,14 +152,17 @@ def _of_c_function(function: Any) -> Reduction:
     return operator.getitem, arguments, state, None, None, remaking.set_attributes
 
 
+@functools.lru_cache(256)
+def _is_made_as_an_object(kind: Any) -> bool:
+    makers = (vars(one).get("__new__") for one in kind.__mro__)
+    return next(k for k in makers if k and type(k) is not staticmethod) is object.__new__
+
+
 def _as_it_is(value: Any, usual: Reduction) -> Reduction:
     """Its class's own `__new__` doesn't run again, and attributes that are its items stay so."""
     make, arguments, state, *items = (*usual, None, None, None)[:5]
-    makers = (vars(one).get("__new__") for one in type(value).__mro__)
-    if (
-        len(arguments) == 1
-        and next(k for k in makers if k and type(k) is not staticmethod) is object.__new__
-    ):
+    kind: Any = type(value)
+    if len(arguments) == 1 and _is_made_as_an_object(kind):
         make = object.__new__
     if space_of(value) is value:
         return make, arguments, {"__dict__": value}, *items, remaking.set_attributes
@@ -170,7 +173,7 @@ class Recipe:
     """Is unpickled as what its function gives, and only once in a pickle."""
 
     def __init__(self, make: Callable[..., Any], *arguments: object) -> None:
-        self.reduction = make, arguments
+        self.reduction: Reduction = make, arguments
 
 
 class Copier(pickle.Pickler):
@@ -191,6 +194,7 @@ class Copier(pickle.Pickler):
         self._spaces: dict[int, tuple[object, dict[str, Any]]] = {}
         self._stand_ins: dict[int, tuple[object, Recipe]] = {}
         self._constants: dict[str, dict[int, tuple[str, list[str]]]] = {}  # By package and id.
+        self._ordinary: set[type] = set()  # Copied classes with no ways of their own.
         self.owners: Container[int] = ()  # Arrays whose views stay so.
 
     def reducer_override(self, value: Any) -> Any:
@@ -211,8 +215,12 @@ class Copier(pickle.Pickler):
             home = numpy if value is numpy.nan else math if value is math.nan else None
             return Recipe(getattr, home, "nan") if home else None
         if (kind is set or kind is frozenset) and len(value) > 1:
-            new = value, Recipe(remaking.set_in_order, kind, list(value))
-            return self._stand_ins.setdefault(id(value), new)[1]
+            if id(value) not in self._stand_ins:
+                recipe = Recipe(remaking.set_in_order, kind, items := tuple(value))
+                if kind is set and not all(map(is_data, items)):
+                    recipe.reduction = remaking.empty_set, (), items
+                self._stand_ins[id(value)] = value, recipe
+            return self._stand_ins[id(value)][1]
         return None
 
     def globals_for(self, function: types.FunctionType) -> dict[str, Any] | None:
@@ -230,7 +238,8 @@ class Copier(pickle.Pickler):
         return found is value
 
     def reduction_of(self, value: Any) -> Any:
-        kind = type(value)
+        if (kind := type(value)) in self._ordinary:
+            return _as_it_is(value, value.__reduce_ex__(5))
         if kind is types.FunctionType:
             return NotImplemented if self.is_importable(value) else self._of_function(value)
         if issubclass(kind, type):
@@ -255,6 +264,8 @@ class Copier(pickle.Pickler):
             and len(reduction) <= 5
             and not self.is_importable(kind)
         ):
+            if all(getattr(kind, k) is getattr(object, k) for k in ("__reduce__", "__reduce_ex__")):
+                self._ordinary |= {kind} - self._usual.keys()
             return _as_it_is(value, reduction)
         return self._of_constant(value, reduction) or reduction
 
@@ -364,7 +375,7 @@ class Copier(pickle.Pickler):
             return None
         _, arguments, given, *items = *usual, None
         is_usual = len(arguments) == 1 and arguments[0] is kind and not any(items)
-        if not is_usual or not _is_data(state) or not _is_data(given) or (given or {}) != state:
+        if not is_usual or not is_data(state) or not is_data(given) or (given or {}) != state:
             return None
         package = "" if kind is object else kind.__module__.partition(".")[0]
         if package not in self._constants:

@@ -2,11 +2,13 @@
 
 import abc
 import builtins
+import collections
 import contextlib
 import ctypes
 import enum
 import functools
 import importlib
+import itertools
 import sys
 import threading
 import types
@@ -127,28 +129,47 @@ def fill_cached(made: Any, state: Any) -> None:
 class _InOrder:
     """A set that keeps the order of its original, which its hashes alone don't give."""
 
-    order: dict[Any, None] = {}
+    order = collections.OrderedDict[Any, None]()
 
     def __iter__(self: Any) -> Any:
-        items = list((set if isinstance(self, set) else frozenset).__iter__(self))  # type: ignore
-        return iter(
-            [one for one in self.order if one in self] + [k for k in items if k not in self.order]
-        )
+        usual: Any = type(self).__bases__[1]
+        while self.order and next(iter(self.order)) not in self:
+            self.order.popitem(last=False)
+        added = itertools.filterfalse(self.order.__contains__, usual.__iter__(self))
+        return itertools.chain(filter(self.__contains__, self.order), added)
+
+    def __repr__(self: Any) -> str:
+        items = f"{{{repr(list(self))[1:-1]}}}" if self else ""
+        return items if self and isinstance(self, set) else f"{type(self).__name__}({items})"
 
     def pop(self: Any) -> Any:
-        self.remove(first := next(iter(self)) if self else set[Any]().pop())
+        iter(self)
+        if not self.order:
+            return set.pop(self)
+        self.remove(first := self.order.popitem(last=False)[0])
         return first
 
     def __reduce__(self: Any) -> Any:
-        return set_in_order, (type(self).__bases__[1], list(self))
+        if isinstance(self, set):
+            return empty_set, (), tuple(self)
+        return set_in_order, (frozenset, tuple(self))
+
+    def __setstate__(self: Any, items: tuple[Any, ...]) -> None:
+        self.update(items)
+        self.order = collections.OrderedDict.fromkeys(items)
 
 
 _IN_ORDER = {kind: type(kind.__name__, (_InOrder, kind), {}) for kind in (set, frozenset)}
 
 
-def set_in_order(kind: Any, items: list[Any]) -> Any:
+def empty_set() -> Any:
+    """For one that must exist before its items, as they may refer to it."""
+    return _IN_ORDER[set]()
+
+
+def set_in_order(kind: Any, given: tuple[Any, ...]) -> Any:
     """The order of a set depends on its table's size, and on which items came first."""
-    items = [sys.intern(one) if type(one) is str else one for one in items]  # As code would.
+    items = [sys.intern(one) if type(one) is str else one for one in given]  # As code would.
     forms: list[Callable[..., Any]] = [list, dict.fromkeys]
     for as_given in forms:
         tried = list(items)
@@ -159,7 +180,7 @@ def set_in_order(kind: Any, items: list[Any]) -> Any:
             moved = wrong[hash((attempt, attempt)) % len(wrong)]
             tried.sort(key=lambda one: one is not moved)
     made = _IN_ORDER[kind](items)
-    made.order = dict.fromkeys(items)
+    made.order = collections.OrderedDict.fromkeys(items)
     return made
 
 

@@ -5,17 +5,20 @@ Bundles and results refer to its objects by number. `tarn._graphs.sending` makes
 
 import builtins
 import enum
+import functools
 import importlib.machinery
+import itertools
 import sys
 import types
 import zlib
-from collections.abc import Container
-from typing import Any, NoReturn
+from collections.abc import Container, Mapping, Sequence
+from typing import Any, NamedTuple, NoReturn
 
 from . import remaking
-from .copying import CACHED, Copier, Recipe, is_unique
+from .copying import ATOMS, CACHED, Copier, Recipe, is_unique, space_of
 
 PART = 0
+MOST_LISTED_PARTS = 100
 SPECIAL_METHODS = """getattribute setattr delattr getitem setitem delitem bool len iter next
     contains hash eq ne lt le gt ge str repr format index int float complex bytes fspath enter exit
     neg pos abs invert round dir instancecheck subclasscheck""".split()
@@ -46,6 +49,23 @@ class AbsentCode(Absent):
     __call__ = _use
 
 
+# A pattern goes by these kinds alone.
+@Sequence.register
+class AbsentSequence(Absent):
+    __slots__ = ()
+
+
+@Mapping.register
+class AbsentMapping(Absent):
+    __slots__ = ()
+
+
+def stand_in_for(value: object) -> type[Absent]:
+    if issubclass(type(value), (Sequence, Mapping)):
+        return AbsentSequence if issubclass(type(value), Sequence) else AbsentMapping
+    return AbsentCode if callable(value) else Absent
+
+
 for _name in *SPECIAL_METHODS, *OPERATORS, *(f"r{one}" for one in OPERATORS):
     setattr(Absent, f"__{_name}__", _use)
 
@@ -59,11 +79,10 @@ def blank(name: str, known_as: list[str]) -> types.ModuleType:
 
 
 def fill(space: dict[str, Any], home: int, present: dict[str, Any], absent: Any) -> None:
-    """`absent` has the names of each value that is left out, and whether it can be called."""
+    """`absent` has the names of each value that is left out, and the class of its stand-in."""
     space.update(present)
-    for names, is_code in absent:
-        stand_in = (AbsentCode if is_code else Absent)(Lacking(home, names[0]))
-        space.update(dict.fromkeys(names, stand_in))
+    for names, kind in absent:
+        space.update(dict.fromkeys(names, kind(Lacking(home, names[0]))))
     if (name := space["__name__"]) in here.modules and name != "__main__":
         file = space.get("__file__")
         space["__loader__"] = file and importlib.machinery.SourceFileLoader(name, file)
@@ -114,6 +133,37 @@ class _Printer(_OnNode):
         return id(value)
 
 
+@functools.cache
+def _has_only_attributes(kind: Any) -> bool:
+    is_copied = all(one is object or one in remaking.is_finished for one in kind.__mro__)
+    return is_copied and not hasattr(kind, "__slots__")
+
+
+class _Print(NamedTuple):
+    marks: object
+    within: list[int]  # The ids of the constants in it.
+    held: object = None  # So that the ids among its marks stay their own.
+
+
+def _print_of(constant: object) -> _Print:
+    """A small one is quicker to list than to pickle."""
+    parts, sizes, within = list[Any]([space_of(constant)]), list[int](), list[int]()
+    kind: Any = type(constant)
+    is_small = _has_only_attributes(kind)
+    for one in parts:
+        if (kind := type(one)) in ATOMS:
+            continue
+        if id(one) in here.numbers:
+            within.append(id(one))
+        elif is_small and kind in (dict, list, tuple) and len(parts) + len(one) < MOST_LISTED_PARTS:
+            sizes.append(len(one))
+            parts += itertools.chain(one, one.values() if kind is dict else ())
+        else:
+            printer = _Printer(constant)
+            return _Print(printer.print, printer.within)
+    return _Print((sizes, list(map(id, parts[1:]))), within, parts)
+
+
 class World:
     """On a node. A process serves one graph at most."""
 
@@ -124,7 +174,7 @@ class World:
         self.numbers: dict[int, int] = {}  # Of code and constants, by id.
         self.missed: Exception | None = None
         self.has_arrived = False
-        self._prints: dict[int, tuple[object, list[int]]] = {}
+        self._prints: dict[int, _Print] = {}
 
     def arrive(self, contents: Any) -> None:
         _, self.objects, self.generators = contents
@@ -136,9 +186,7 @@ class World:
             elif is_copied(one, copier, remaking.is_finished):
                 self.numbers[id(one)] = number
                 constants += [] if is_code(one) else [one]
-        for one in constants:
-            printer = _Printer(one)
-            self._prints[id(one)] = printer.print, printer.within
+        self._prints = {id(one): _print_of(one) for one in constants}
         self.has_arrived = True
 
     def number_of(self, value: object) -> int | None:
@@ -146,8 +194,8 @@ class World:
         found, seen = [id(value)], {id(value)}
         for one in found:
             if one in self._prints:
-                first, within = self._prints[one]
-                if _Printer(self.objects[self.numbers[one]]).print != first:
+                first, within, _ = self._prints[one]
+                if _print_of(self.objects[self.numbers[one]]).marks != first:
                     return None
                 found += set(within) - seen
                 seen.update(within)
