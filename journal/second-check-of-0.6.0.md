@@ -17,3 +17,5 @@ Each of those waits breaks a limit. They resemble the known ones, but were not t
 
 The same tester's drawn steps, 4,933 of them with rivals and 142 faults, met only the known bug of handles that are 64 apart. By reading, it found
 [a `put` that saved zeros](bugs/resident-step-ran-out-of-memory.md) and [two states of no instant](bugs/overlapped-step-read-no-instant.md).
+
+Whoever runs the kit again should have its callers treat `VariablesChanged` as an error that wrote no array: in `record.hpp`, `forms.cpp` and `model.cpp`, wherever they catch `tarn::Error`.

@@ -301,7 +301,7 @@ Status Residence::flush() {
   const Seconds began = seconds_now();
   loops::Operation operation{.kind = loops::Operation::Writes{}, .is_resident = true};
   auto& writes = std::get<loops::Operation::Writes>(operation.kind).blocks;
-  const Status listed = change([&] {
+  Status listed = change([&] {
     for (const Copy* copy : held_) {
       const std::vector<BlockNumber> blocks = copy->changed_blocks();
       const std::size_t earlier = writes.size();
