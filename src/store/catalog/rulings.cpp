@@ -18,13 +18,14 @@ Status Rulings::check(const StepName& name, std::uint64_t begun) const {
                  cause);
   };
   const std::string given = name.given();
-  for (auto ruling = kept_.rbegin(); ruling != kept_.rend(); ++ruling) {
-    if (ruling->token == begun) return {};
-    if (ruling->scope == Scope::kStep && ruling->subject == given)
+  for (std::size_t k = kept_.size(); k-- > 0;) {
+    const Ruling& ruling = kept_[k];
+    if (ruling.token == begun) return {};
+    if (ruling.scope == Scope::kStep && ruling.subject == given)
       return ruled_out(
           "settle() has answered that its name was not applied, so it will never be applied");
-    if ((ruling->scope == Scope::kJob && name.job == ruling->subject) ||
-        (ruling->scope == Scope::kJobsWithPrefix && name.job.starts_with(ruling->subject)))
+    if ((ruling.scope == Scope::kJob && name.job == ruling.subject) ||
+        (ruling.scope == Scope::kJobsWithPrefix && name.job.starts_with(ruling.subject)))
       return fault(Code::kRuledOut,
                    "since this try began, its job has been forgotten or restored. Nothing was "
                    "written; run the job again from its first step");
