@@ -116,6 +116,24 @@ def test_a_difference_is_found_once_numba_has_threads(package: Any) -> None:
         by_day(lambda chunk: chunk * package.gain, np.ones(3)).compute()
 
 
+@pytest.mark.parametrize("is_input", [True, False])
+def test_sums_go_in_the_same_order_in_any_view(is_input: bool) -> None:
+    values = (280 + np.random.default_rng(0).normal(size=(2000, 8, 8))).astype("f4")
+    turned = values.transpose(1, 2, 0)
+    spread = np.broadcast_to(values[:, :1], values.shape)
+    windows = np.lib.stride_tricks.sliding_window_view(values[:, 0], 200, 0)
+
+    def anomalies(view: Any) -> Any:
+        return [view - view.mean(axes, keepdims=True) for axes in (None, 0, -1, (0, 1), (1, 2))]
+
+    for view in turned, turned[:, 1:7], turned[::-1, :, ::2], values[:, :7], spread, windows:
+        if is_input:
+            task = dask.delayed(anomalies)(dask.delayed(lambda: view)())
+        else:
+            task = dask.delayed(lambda: anomalies(view))()
+        assert all(map(np.array_equal, task.compute(scheduler=tarn.scheduler), anomalies(view)))
+
+
 def test_right_programs_pass() -> None:
     def in_pool(chunk: Any) -> Any:
         with concurrent.futures.ThreadPoolExecutor(2) as pool:

@@ -14,7 +14,7 @@ import numpy as np
 from tarn import _native
 from tarn._graphs.boxes import Read, Write
 from tarn._graphs.interpreter import bundles, channel, pickling, world
-from tarn._graphs.interpreter.copying import Recipe, may_keep_state
+from tarn._graphs.interpreter.copying import Recipe, may_keep_state, owner_of
 from tarn._graphs.interpreter.evidence import Plan
 from tarn._graphs.sampling import Sample
 from tarn._graphs.sending import Sender, Sending
@@ -79,13 +79,16 @@ class _BundleCopier(Sender):
             return functools.partial, (verb, array, values.dtype, value.extents, boxes)
         if id(value) in STORING:
             raise StoresInProgram
-        reduction = super().reduction_of(value)
         if type(value) is np.ndarray and value.nbytes >= LEAST_PART_BYTES:
-            if reduction is NotImplemented and self._shared.is_plain(value):
+            if id(owner_of(value)) not in self.owners and self._shared.is_plain(value):
                 parts = self._shared.parts
                 self._parts.append(parts.setdefault(id(value), (len(parts) + 1, value))[0])
                 return bundles.part, (self._parts[-1],)
-        return reduction
+        return super().reduction_of(value)
+
+
+class _PartCopier(Sender):
+    keeps_layouts = True
 
 
 class _First(_BundleCopier):
@@ -120,6 +123,8 @@ class _First(_BundleCopier):
 
 
 class _Second(_BundleCopier):
+    keeps_layouts = True
+
     def persistent_id(self, value: object) -> tuple[int] | Recipe | None:
         if id(value) in self.sending.members:
             return (self.sending.number_of(value),)
@@ -144,7 +149,7 @@ def pickled(
         work[number] = second.work_of(number, all_tasks[number], sample.plans.get(number))
     used = {part for one in work for part in one.parts}
     parts = [
-        bytes(pickling.pack(array, bytearray, Sender(sending))) if part in used else b""
+        bytes(pickling.pack(array, bytearray, _PartCopier(sending))) if part in used else b""
         for part, array in shared.parts.values()
     ]
     return work, [sending.packed(), *parts]

@@ -118,6 +118,8 @@ class _Scout(Sender):
 
 
 class _WorldCopier(Sender):
+    keeps_layouts = True
+
     def persistent_id(self, value: object) -> Recipe | None:
         return self.sending.stand_ins.get(id(value)) or self.stand_in_for(value)
 

@@ -101,6 +101,17 @@ def owner_of(array: Any) -> Any:
     return owner if is_whole and array.size and not owner.dtype.hasobject else None
 
 
+def _strides_like(array: Any) -> list[int]:
+    """Its axes keep their order and direction, and any gap becomes one of an element."""
+    strides, step, dense = [0] * array.ndim, array.itemsize, array.itemsize
+    for axis in sorted(reversed(range(array.ndim)), key=lambda k: abs(array.strides[k])):
+        if (stride := array.strides[axis]) and array.shape[axis] > 1:
+            step += array.itemsize * (abs(stride) != dense)
+            strides[axis] = step if stride > 0 else -step
+            step, dense = step * array.shape[axis], abs(stride) * array.shape[axis]
+    return strides
+
+
 def is_data(value: Any, depth: int = 4) -> bool:
     if type(value) in (tuple, list, dict) and depth and len(value) < 100:
         items = [*value, *value.values()] if type(value) is dict else value
@@ -178,6 +189,8 @@ class Recipe:
 
 class Copier(pickle.Pickler):
     """Installed code goes by its name, and other code by value. So do the `travelling` modules."""
+
+    keeps_layouts = False  # The order of NumPy's sums depends on them.
 
     def __init__(self, travelling: Container[str] = (), is_in_band: bool = False) -> None:
         import cloudpickle
@@ -316,7 +329,10 @@ class Copier(pickle.Pickler):
         numpy, kind = self._numpy, type(array)
         if kind is numpy.ndarray:
             if (owner := owner_of(array)) is None or id(owner) not in self.owners:
-                return NotImplemented
+                if not self.keeps_layouts or array.flags.forc or array.dtype.hasobject:
+                    return NotImplemented
+                facts = _strides_like(array), array.flags.writeable
+                return remaking.laid_out, (numpy.ascontiguousarray(array), *facts)
             start, first = (one.__array_interface__["data"][0] for one in (array, owner))
             place = array.shape, start - first, array.strides, array.flags.writeable
             return remaking.view, (owner, array.dtype, *place)

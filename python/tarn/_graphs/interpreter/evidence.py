@@ -101,6 +101,10 @@ def _holding(arrays: list[Any]) -> int:
     return DATA if np.any(chunk, where=is_finite) else ZEROS if is_finite.any() else NOTHING
 
 
+class _Recorder(world.ResultCopier):
+    keeps_layouts = True
+
+
 class Evidence:
     """Of one bundle. `draws` reports on its copies of the program's generators."""
 
@@ -116,7 +120,7 @@ class Evidence:
         self._bytes += size
         with contextlib.suppress(Exception):
             if size <= MOST_BYTES:
-                worker.keep(place, value, world.ResultCopier())
+                worker.keep(place, value, _Recorder())
                 self._unused.remove(place)
         return place not in self._unused
 

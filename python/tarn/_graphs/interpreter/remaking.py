@@ -202,5 +202,15 @@ def view(owner: Any, dtype: Any, shape: Any, offset: int, strides: Any, may_writ
     return made
 
 
+def laid_out(values: Any, strides: list[int], may_write: bool) -> Any:
+    import numpy
+
+    spans = [stride * (extent - 1) for stride, extent in zip(strides, values.shape)]
+    memory = numpy.zeros(sum(map(abs, spans)) + values.itemsize, "u1")
+    offset = -sum(one for one in spans if one < 0)
+    view(memory, values.dtype, values.shape, offset, strides, True)[...] = values
+    return view(memory, values.dtype, values.shape, offset, strides, may_write)
+
+
 def library(kind: type[ctypes.CDLL], name: str | None, flags: int) -> ctypes.CDLL:
     return kind(name, use_errno=bool(flags & vars(ctypes)["_FUNCFLAG_USE_ERRNO"]))
