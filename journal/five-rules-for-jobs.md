@@ -54,3 +54,9 @@ A program may also be between steps during a restore. So none can save a new ste
 - **What 0.6.0 didn't record:** what its idle steps read (nor did 0.5.0 for Python's), which of its exports hold steps, and the renamed results that its own upgrade from 0.5.0 left out.
   To doubt every job that may be affected would stop all half-done ones.
 - **Values that leave their attributes behind** lose an export's note, as through NumPy or when they are appended to an array that exists. 0.5.0's name for the note began with `_NC`, which xarray hides in Zarr.
+
+## The counting job
+
+`steps/counting_jobs_count_each_step_once` draws all of this but losses, and looks only at values. The aim was 500 seeds, and a busy machine allowed 98: 45 on new clusters, 18 that began on 0.5.0 and 35 on 0.6.0.
+Of those, 37 and 10 ran after the last change to the rules. Seed 104 found the idle steps of earlier releases, so an upgraded job now gets new rain only if it began in C++ on 0.5.0.
+With each of the five rules taken out in turn, it failed at seeds 12, 7, 9, 5 and 1. For the third rule that was only the limit on `accept_job`.
