@@ -84,7 +84,9 @@ void HistoryService::fetch_from(NodeId peer, int tries_left) {
   using Runs = history::ListRuns::Reply;
   const history::ListRuns all{.most = UINT64_MAX};
   net::call(transport_, {peer}, all, {}, [=, this](Result<Runs> theirs) {
-    if (theirs.ok()) return fetch_next(peer, std::make_shared<Runs>(std::move(*theirs)));
+    // The newest come first, as the peer may leave at any time.
+    if (theirs.ok())
+      return fetch_next(peer, std::make_shared<Runs>(theirs->rbegin(), theirs->rend()));
     if (tries_left > 0) loop_.after(kBetweenTries, [=, this] { fetch_from(peer, tries_left - 1); });
   });
 }
