@@ -71,3 +71,8 @@ ignored. ctest's slots are half a core each, so give `--parallel` twice the core
 
 `checks.test_tiers` fails if a test is in neither tier, or if the gate's tests reserve more than their budget: 256
 core-minutes plain, and 80 under the thread sanitizer. Those are 10.5 of the gate's minutes, and builds and lint have the rest.
+
+## The budget after 0.6.0
+
+The cases of the bugs that were fixed after 0.6.0 took the plain tests to 268 core-minutes, and more followed. The budget rose from 256 to 288, which is one more minute of 32 cores.
+The gate of 0.6.0 took 14 minutes of its 20. Lowering the limit for a test again would have moved some 40 older cases out of it.

@@ -11,8 +11,8 @@ import pytest
 from conftest import BUILD
 
 REPOSITORY = Path(__file__).parents[2]
-# In core-minutes: 8 and 2.5 minutes of 32 cores. docs/internals/checking.md shares out the rest.
-BUDGETS = {"plain": 256, "thread": 80}
+# In core-minutes: 9 and 2.5 minutes of 32 cores. docs/internals/checking.md shares out the rest.
+BUDGETS = {"plain": 288, "thread": 80}
 UNLISTED_SECONDS = 0.5  # Their mean.
 
 Tests = dict[str, dict[str, Any]]  # Each one's properties and command.
