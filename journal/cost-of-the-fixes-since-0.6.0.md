@@ -20,7 +20,8 @@ Only `flood_front` is outside the old range, by 11% in the median. No fix was ti
 
 ## Not timed on an idle machine
 
-- Dask's jobs took 1.09 times as long in a fresh program and 1.20 in a running one, by the geometric mean of one run each at a load near 150. Three overheads were removed afterwards.
+- Dask's jobs took 1.07 times as long in a fresh program and 1.03 in a running one, in one run each on a busy machine. An earlier form gave 1.09 and 1.20. Those with a witness
+  take 1.2 to 1.4 times as long, and a graph with a global of 50,000 small objects about three times.
 - A resident loop now looks up every pointer that its globals lead to. With a table of 30,000 vectors, a tester's 200 small loops took 1.13 s against 0.16. With 60,000 they stay on
   the workers, and took 5.3 s against 0.37. That is open, as `limits/global_table_of_rows_makes_small_loops_much_slower`.
 - `bench users`, backups, named steps, lazy xarray, and steps that look at what an impure body has written.

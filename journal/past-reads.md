@@ -17,13 +17,14 @@ result in its array's place dropped other programs' writes. Each round had added
 - To renew past reads at the thread's own writes, as origins are. Each write would take about six requests for as long as the thread lives, after one plot.
 - A subclass of `ndarray`. SciPy strips it.
 
-**Cost.** A program that has taken an array's values out of xarray, which another then changes, gets one needless `Conflict` if it replaces that by unrelated values, or by ones that it took out again.
+**Cost.** A program that has taken an array's values out of xarray, which another then changes, gets a needless `Conflict` if it replaces that by unrelated values, or by ones that it took out again.
 So does one that puts back what it had loaded. `steps/saved_values_keep_their_steps` and `xarray/values_in_memory_now_fail` each did that once, and now follow the error's advice.
 
 **What stays.** These have no origin that could be checked, so they can still overwrite a write:
 
 - values from `tarn.Array`'s own indexing, from another thread's `.values`, or from an earlier step's;
 - stale values of unknown origin that are mixed with fresh ones of known origin, or saved in a step that reads the array again;
+- loaded values that pass through a Dask graph, pickle, a file or `Variable.data`, which a tester of this design found;
 - values that were read before the thread's own write to the array, if a rival writes after that.
 
 ## Not changed

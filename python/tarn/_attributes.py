@@ -38,6 +38,8 @@ def _plain(name: Any, value: Any) -> Any:
         return value.isoformat()
     if isinstance(value, datetime.timedelta):
         return str(value)
+    if hasattr(value, "tolist"):  # Such as pandas' objects.
+        return value.tolist()
     raise TypeError(
         f"the attribute {name!r} holds a {type(value).__name__}, which can't be stored. Give it as "
         f"text or numbers"

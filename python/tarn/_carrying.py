@@ -13,7 +13,7 @@ from xarray.core.indexing import ExplicitlyIndexed
 from tarn._engine_cache import CurrentCache
 from tarn._lazy import LazyArray, is_dasks, lazy
 from tarn._origins import Origin, add_origins, are_any_held, drop_marks, marks_of, owner_of
-from tarn._past_reads import PastRead, forget_if_refused
+from tarn._past_reads import PastRead, forget_if_refused, forget_refused_reads
 
 # Where the objects that `groupby`, `rolling`, `weighted` and the like give have their values.
 OPERANDS = "_obj", "_original_obj", "obj", "weights"
@@ -133,6 +133,7 @@ def make_programs_own(data: Any) -> None:
     """Its variables keep their memory, but no longer lead to its owner, which has the origins.
     Past reads stay, until a save has been refused for them.
     """
+    forget_refused_reads()
     for variable in variables_of(data):
         if isinstance(variable._data, np.ndarray) and marks_in(variable):
             kept = [one for one in past_reads_in(variable) if not forget_if_refused(one)]

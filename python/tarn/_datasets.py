@@ -38,6 +38,7 @@ from tarn._xarray import ENCODING, RESOLUTION, UNLISTED, members_of, merged
 
 Labelled = TypeVar("Labelled", xr.Dataset, xr.DataArray)
 FEW_ROWS = 100
+ROW_WORTH_A_BLOCK = 1024  # Elements. An array that grows has a block for each row.
 
 wrap_xarray()
 wrap_indexing()
@@ -226,7 +227,10 @@ def _goes_on_growing(old: _native.Handle, new: xr.DataArray) -> bool:
     shape = old.growing_shape
     if not shape or new.ndim != len(shape) or new.dims[0] != old.dimensions[0]:
         return False
-    return len(new) <= max(shape[0], FEW_ROWS) or (shape[0] != 1 and [*new.shape[1:]] == shape[1:])
+    if len(new) <= max(shape[0], FEW_ROWS):
+        return True
+    is_cheap = len(new) <= 2 * shape[0] or new.size >= len(new) * ROW_WORTH_A_BLOCK
+    return is_cheap and shape[0] != 1 and [*new.shape[1:]] == shape[1:]
 
 
 def _with_lasting_units(dataset: xr.Dataset, dim: Hashable) -> xr.Dataset:

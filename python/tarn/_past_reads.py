@@ -25,7 +25,11 @@ class PastRead:
         self.is_overwritten = False  # By its own thread, so only the array's description counts.
         self.is_waived = False
         self.has_conflicted = False  # So `load` drops it.
+        self.conflicted_at: int | None = None  # As its thread's first read.
         _thread.all.setdefault(name, weakref.WeakSet()).add(self)
+
+    def note_conflict(self) -> None:
+        self.has_conflicted, self.conflicted_at = True, next(_ticks)
 
     def is_current(self, now: _native.Origin) -> bool:
         then = self.native
@@ -34,6 +38,8 @@ class PastRead:
         return self.is_overwritten or then.is_unchanged()
 
     def gives_way_to(self, other: "PastRead") -> bool:
+        if self.conflicted_at is not None:
+            return other.tick > self.conflicted_at
         then, now = self.native, other.native
         is_alike = then is not None and now is not None and then.description == now.description
         is_earlier = then is not None and other.tick < self.tick and not other.is_overwritten
@@ -69,6 +75,10 @@ def forget_if_refused(read: PastRead) -> bool:
     if read.has_conflicted and _thread.first.get(read.name) is read:
         del _thread.first[read.name]
     return read.has_conflicted
+
+
+def forget_refused_reads() -> None:
+    _thread.first = {name: one for name, one in _thread.first.items() if one.conflicted_at is None}
 
 
 def waive_past_reads(name: str) -> None:

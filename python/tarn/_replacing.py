@@ -52,10 +52,12 @@ def check_sources_keep_names(names: Container[str], reads: _native.ReadSet) -> N
 
 
 def blame(values: xr.Variable, name: str) -> None:
-    """After a conflict the thread's first read stays with the values, and new ones start afresh."""
+    """After a conflict the thread's first read stays with the values. For other values it stands
+    until the thread reads the array again, or loads anything.
+    """
     for one in past_reads_in(values):
         one.has_conflicted |= one.name == name
-    if read := first_reads().pop(name, None):
-        read.has_conflicted = True
+    if read := first_reads().get(name):
+        read.note_conflict()
         is_formula = isinstance(values._data, LazyArray)
         add_origins(values._data, [read]) if is_formula else mark(values, [read])
