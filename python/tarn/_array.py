@@ -207,11 +207,11 @@ class Array(Description):
         """
         given = dict(coords or {})
         if isinstance(values, getattr(sys.modules.get("xarray"), "DataArray", ())):
-            from tarn._growing import new_coordinates
+            from tarn._new_coordinates import new_coordinates
 
             own = cast(Any, values).coords.variables.items()
             along = {key: one for key, one in own if key not in given and self.dims[0] in one.dims}
-            given.update(new_coordinates(self, along))
+            given.update(new_coordinates(self._coordinates(), self.dims[0], along))
         return self._append(values, given, None)
 
     def _append(

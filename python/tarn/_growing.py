@@ -1,7 +1,7 @@
 """Adds one of xarray's objects to the end of an array."""
 
 import warnings
-from collections.abc import Hashable, Mapping
+from collections.abc import Hashable
 from typing import Any
 
 import numpy as np
@@ -16,24 +16,11 @@ from tarn._coordinates import Coordinate
 from tarn._digests import check_digests
 from tarn._fitting import fitted
 from tarn._lazy import is_dasks
+from tarn._new_coordinates import new_coordinates
 from tarn._staging import hidden_arrays
-from tarn._stored_times import as_stored, scale_in, with_plain_zone
+from tarn._stored_times import scale_in
 from tarn._undecoded import check_decoded
 from tarn._xarray import ENCODING
-
-
-def _in_stored_units(variable: xr.Variable, attributes: Any, name: str, dtype: Any) -> Any:
-    if variable.dtype.kind in "mM":
-        return as_stored(variable.values, attributes, name, dtype)
-    if variable.dtype == object and " since " in str(attributes.get("units")):
-        import cftime
-
-        calendar = attributes.get("calendar", "standard")
-        own = variable.values.flat[0].calendar
-        if own != cftime.datetime(1, 1, 1, calendar=calendar).calendar:
-            raise ValueError(f"{name!r} has the calendar {calendar}, and its new times have {own}")
-        return cftime.date2num(variable.values, with_plain_zone(attributes["units"]), own)
-    return xr.DataArray(variable)
 
 
 def _can_stream(array: Array, values: xr.DataArray) -> bool:
@@ -76,26 +63,13 @@ def _with_fixed_labels(array: Array, dataset: xr.Dataset, key: Hashable) -> xr.D
     return values
 
 
-def new_coordinates(array: Array, variables: Mapping[Any, xr.Variable]) -> dict[str, Any]:
-    """Those of the variables that continue the array's coordinates, in its units."""
-    coordinates, coords = array._coordinates(), {}
-    for name, own in coordinates.items():
-        if array.dims[0] in own.dims and name in variables:
-            # Bounds may leave their units to their coordinate.
-            bounded = (c for c in coordinates.values() if c.attributes.get("bounds") == name)
-            meaning = {**next(bounded, own).attributes, **own.attributes}
-            given = variables[name].to_base_variable().transpose(*own.dims)
-            coords[str(name)] = _in_stored_units(given, meaning, str(name), own.values.dtype)
-    return coords
-
-
 def append_to(
     array: Array, dataset: xr.Dataset, key: Hashable, dim: Hashable, reads: _native.ReadSet
 ) -> Array:
     """The dataset's other variables are the labels of `key`."""
     if array.dims[0] != dim:
         raise ValueError(f"{array.name!r} can grow only along {array.dims[0]!r}, its first axis")
-    coords = new_coordinates(array, dataset.variables)
+    coords = new_coordinates(array._coordinates(), dim, dataset.variables)
     values = _with_fixed_labels(array, dataset, key)
     if _can_stream(array, values):
         return _stream(array, values.transpose(*array.dims), coords, reads)

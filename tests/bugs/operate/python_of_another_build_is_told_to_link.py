@@ -19,7 +19,8 @@ try:
 except tarn.Error as error:
     print(error)
 """
-env = {"PYTHONPATH": str(copy / "lib/python")}
+# A build folder's module would otherwise load the libraries that it was built beside.
+env = {"PYTHONPATH": str(copy / "lib/python"), "LD_LIBRARY_PATH": str(copy / "lib")}
 control = cluster.python(source, env=env)
 if control.stdout.strip() != "2.0":
     undecided(f"the unchanged copy failed: {control.stdout} {control.stderr[-300:]}")
