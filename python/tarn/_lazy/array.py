@@ -14,14 +14,15 @@ from tarn import _native
 from tarn._array import Array
 from tarn._description import Shaped
 from tarn._lazy import times, views
+from tarn._lazy.tracing import traced
 from tarn._lazy.aliases import Aliased, Step
 from tarn._lent_copies import check_lent_copies, lend
 from tarn._native import Expression
-from tarn._origins import add_origins, marks_of, natives, origins_of, owner_of
+from tarn._origins import marks_of, natives, origins_of, owner_of
 from tarn._past_reads import remember
 from tarn._selection import BY_ARRAYS, Selection
 from tarn._sources import unmasked
-from tarn._transactions import as_programs_own, at_one_instant, origins_from, unremembered
+from tarn._transactions import as_programs_own, at_one_instant, unremembered
 
 MOST_IMPLICIT_BYTES = 128 << 20
 INTEGER_LIMIT = 2**53  # Every value is computed as a double.
@@ -376,18 +377,6 @@ class LazyArray(Shaped, Aliased, NDArrayOperatorsMixin):
     argmax, argmin, max, min = map(_method, (np.argmax, np.argmin, np.max, np.min))
     mean, prod, std, sum, var = map(_method, (np.mean, np.prod, np.std, np.sum, np.var))
     ravel, round, squeeze = map(_method, (np.ravel, np.around, np.squeeze))
-
-
-def _resting_on(result: Any, reads: _native.ReadSet) -> Any:
-    for one in result if isinstance(result, tuple) else [result]:
-        if isinstance(one, np.ndarray):
-            add_origins(owner_of(one), origins_from(reads))
-    return result.resting_on(reads) if isinstance(result, LazyArray) else result
-
-
-def traced(work: Callable[[], Any]) -> Any:
-    """Whatever it reads is of one instant, which its result remembers."""
-    return at_one_instant(work, _resting_on)
 
 
 def is_dasks(value: Any) -> bool:

@@ -83,7 +83,7 @@ def in_python(function: Callable[..., Any], *arguments: Any, **options: Any) -> 
         given, named = read((arguments, list(options.values())))
         return function(*given, **dict(zip(options, named)))
 
-    from tarn._lazy.array import traced  # The rest of this module travels with tasks.
+    from tarn._lazy.tracing import traced  # The rest of this module travels with tasks.
 
     return traced(work)
 
