@@ -1,4 +1,6 @@
 // The part of Supervisor that holds workers' files to their users' quotas, and to their classes.
+#include <spdlog/spdlog.h>
+
 #include "node/supervisor.hpp"
 
 namespace tarn::node {
@@ -27,8 +29,12 @@ bool Supervisor::take_disk_below(ProgramClass program_class,
   return !lower.empty();
 }
 
+// That is not its program's failure, so the step keeps trying until the disk is no longer kept.
 void Supervisor::give_way(const WorkerHandle& worker) {
-  end_as_own_failure(worker, "was stopped, as the disk is full and a higher class needs its room");
+  const Status reason =
+      no_worker(*worker, "was stopped, as the disk is full and a higher class needs its room");
+  spdlog::warn("{}", reason.message);
+  end(worker, reason);
 }
 
 // Only one that has grown is to blame.

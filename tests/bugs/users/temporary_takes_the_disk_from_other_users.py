@@ -37,8 +37,7 @@ def write_beside(mebibytes):
     done = ann.python(
         "import numpy, tarn; tarn.open('forecast')[...] = numpy.random.random(8 << 20)"
     )
-    step.communicate("\n")
-    return bobs, done
+    return bobs + step.communicate("\n")[0], done
 
 
 limited, first = write_beside(620)
@@ -47,6 +46,8 @@ unlimited, second = write_beside(620)
 if "holds" not in unlimited:
     undecided(f"with no quota, Bob's step {unlimited}")
 verdict(
-    "quota" in limited and first.returncode == second.returncode == 0,
-    f"Bob's step {limited}; Ann's writes of 64 MiB: {said(first)}, and {said(second)}",
+    "quota" in limited
+    and "keep ending" not in unlimited
+    and first.returncode == second.returncode == 0,
+    f"Bob's step {limited}, and with no quota {unlimited}; Ann's writes of 64 MiB: {said(first)}, and {said(second)}",
 )
