@@ -35,3 +35,8 @@ Summed over both cycles, this is what scale adds:
 
 Why do bodies wait in the run queue for longer than they compute, while cores are idle? Nodes on one machine don't show it, as they have no tunnels
 and don't share four cores with them. Eight machines do. They also try the scripts, and time the fixes since 0.6.0 on real links.
+
+## The second question
+
+Does any of the five doubtful ways to move work gain 5% of the nightly beyond memory? They act on machines that their hosts starve by turns, which 32 machines
+nearly always have, and one machine can only imitate. Each is switched off alone, three times in turn, on the same 32.
