@@ -4,6 +4,7 @@
 
 #include "base/exact/own_arithmetic.hpp"
 #include "base/os/signals.hpp"
+#include "base/without.hpp"
 #include "caller/loops/homes.hpp"
 #include "caller/loops/interruption.hpp"
 #include "caller/loops/sweep_gate.hpp"
@@ -72,7 +73,8 @@ worker::AskAbout::Reply ask_about(WorkerGroup& workers, NodeId node, Duration la
   const auto* loop = std::get_if<worker::LaunchedLoop>(&message.kind);
   const std::vector<NodeId> others = without(message.nodes, node);
   if (others.empty() || others.size() == message.nodes.size()) return {};
-  Reply all{.can_spare = message.members == 1 && !workers.needs(node) && !message.serial &&
+  Reply all{.can_spare = !is_without("standins") && message.members == 1 && !workers.needs(node) &&
+                         !message.serial &&
                          (loop == nullptr || (!loop->stencil && !loop->tried.resumes))};
   if (!all.can_spare && lately == Duration{}) return all;
   const worker::AskAbout question{message.ref(), node, lately.count()};
@@ -146,7 +148,7 @@ class Rounds {
           !convoy_->gate.await_others(message_.turn.member, plan_->sweep, kLongestAtGate))
         planner_->put_off_sweep(*plan_);
       sweeps_ = plan_->sweep;
-      if (program_.lots.is_off()) plan_->passes = 0;
+      if (program_.lots.is_off() || is_without("rounding")) plan_->passes = 0;
       if (convoy_ != nullptr && (outcome.failure || convoy_->gate.has_failed())) {
         outcome.is_cut_short = true;
         return outcome;
@@ -205,7 +207,7 @@ class Rounds {
         convoy_ != nullptr ? std::unique_lock(convoy_->planning) : std::unique_lock<std::mutex>();
     plan_ = outcome.status.ok() ? planner.answer(outcome.load_report, now_ns(program_) - asked_ns)
                                 : std::nullopt;
-    if (plan_ && !program_.lots.is_off())
+    if (plan_ && !program_.lots.is_off() && !is_without("handing"))
       plan_->helps = (convoy_ != nullptr ? convoy_->helpers : helpers_)
                          .assign(outcome.load_report, asked, age());
     planning = {};
