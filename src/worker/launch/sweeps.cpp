@@ -76,7 +76,7 @@ Sweeps::Sweeps(Launch& launch, const LaunchedLoop& loop)
   }
   const bool is_random = launch.message().policy.kind == placement::Policy::Kind::kRandom;
   const bool uses_replicas =
-      launch.workspace().lot() == nullptr && (is_on_disk_ || is_random) && !is_without("lending");
+      !is_without("lending") && launch.workspace().lot() == nullptr && (is_on_disk_ || is_random);
   halos_ = std::make_unique<Halos>(launch, *this, uses_replicas);
   add(tiles, nullptr);
   // What is lent is uploaded, which is wasted unless its step saves it as it is.
