@@ -115,7 +115,7 @@ are missing. A save that fails gives up its step's layers, and a block that has 
 ### Which loops
 
 Storing a lot costs far more than keeping it at a home. So loops run in lots only while workers keep being lost: twice within
-30 s, or within four times the work that the last loss undid.
+30 s, or within four times the work that each loss undid.
 
 A loop needs 32 MiB in each group, or to be a dense loop that has taken over a second before. A step has at most eight. A stencil
 stays at its homes if its step has written there the array that it sweeps. Reductions, convoys and loops that write temporaries always do.

@@ -42,8 +42,11 @@ std::optional<workspace::LotCut> LotPolicy::choose(const Operation& operation,
                      setting.element_bytes;
   const std::lock_guard lock(mutex_);
   const auto [latest, before] = setting.last_losses;
-  const Duration memory = std::max<Duration>(kWaryFor, kLossesRemembered * last_lost_);
-  const bool is_wary = setting.now - latest < memory && latest - before < memory;
+  const auto memory = [](Duration undone) {
+    return std::max<Duration>(kWaryFor, kLossesRemembered * undone);
+  };
+  const bool is_wary =
+      setting.now - latest < memory(undone_[0]) && latest - before < memory(undone_[1]);
   if (mode_ == Mode::kNever || !(is_forced() || is_wary) || job.is_rehearsal || job.known_failure ||
       bytes == 0)
     return std::nullopt;
@@ -82,7 +85,7 @@ void LotPolicy::note_run(const Operation& operation, const worker::Outcome& outc
                          Duration stake) {
   const bool has_ended = outcome.status.ok() && !outcome.failure;
   const std::lock_guard lock(mutex_);
-  if (outcome.suspect) last_lost_ = stake + taken;
+  if (outcome.suspect) undone_ = {stake + taken, undone_[0]};
   if (has_ended && taken < kLongestNarrowLoop) wide_.erase(operation.job.kernel);
   if (taken < kLongLoop) {
     if (has_ended) long_.erase(operation.job.kernel);

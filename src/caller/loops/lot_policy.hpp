@@ -1,6 +1,7 @@
 // Which loops run in lots, and what lots have shown of the nodes.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <map>
 #include <mutex>
@@ -60,7 +61,7 @@ class LotPolicy {
   std::set<worker::CodeAddress> wide_;
   std::set<worker::CodeAddress> long_;  // Dense loops whose latest try was long.
   placement::Paces paces_;
-  Duration last_lost_{};  // The work that the latest fault undid.
+  std::array<Duration, 2> undone_{};  // The work that the latest faults undid, the latest first.
 };
 
 }  // namespace tarn::loops

@@ -83,20 +83,22 @@ bool Workers::restart(NodeId node, const Incarnations& set) {
   {
     const std::lock_guard lock(mutex_);
     if (set.program != program_ || !cancellation_.ok()) return false;
-    if (running_.erase(node) > 0) note_lost_worker();
+    if (running_.erase(node) > 0) note_lost_worker(node);
   }
   return start({node}).status.ok();
 }
 
-// A loop, a save and the calls that keep workers alive may each find the same loss.
-void Workers::note_loss() {
+// A loop, a save and the calls that keep workers alive may each find the same loss, and each has
+// its own patience. Nodes also fail together.
+void Workers::note_loss(NodeId node) {
+  if (!lost_.insert(node).second) return;
   const Time now = connection_.loop().now();
   if (now > last_loss_.load() + 2 * kKeepEvery) loss_before_ = last_loss_.exchange(now);
 }
 
-void Workers::note_lost_worker() {
+void Workers::note_lost_worker(NodeId node) {
   meter_.note_lost_worker();
-  note_loss();
+  note_loss(node);
 }
 
 worker::Outcome Workers::start(const std::vector<NodeId>& nodes) {
@@ -117,6 +119,7 @@ worker::Outcome Workers::start(const std::vector<NodeId>& nodes) {
           if (reply.ok()) {
             const std::lock_guard lock(mutex_);
             running_[node] = ++starts_;
+            lost_.erase(node);
             recovery_.nodes()->set_unable(node, false);
           } else if (lacks_executable(message, reply.code())) {
             lacking.push_back(node);
@@ -181,10 +184,10 @@ void Workers::note_fault(const Status& status, NodeId node) {
   // Workers often end together, so all are started again. That does nothing to one that lives.
   if (status.code == Code::kNoWorker) {
     running_.clear();
-    note_lost_worker();
+    note_lost_worker(node);
   }
   if (status.code != Code::kUnreachable) return;
-  note_loss();
+  note_loss(node);
   recovery_.nodes()->note_failed_call(node, connection_.loop().now());
 }
 
@@ -242,7 +245,10 @@ void Workers::note_if_cancelled(const Status& status) {
 
 worker::Outcome Workers::give_up(const MonitoredCalls::Overdue& overdue) {
   const NodeId node = overdue.node;
-  note_loss();
+  {
+    const std::lock_guard lock(mutex_);
+    note_loss(node);
+  }
   if (overdue.held_up_for) {
     recovery_.nodes()->note_hold_up(node, *overdue.held_up_for, connection_.loop().now());
     return {.status = fault(
@@ -338,10 +344,12 @@ void Workers::keep_alive() {
         const bool gone = reply.code() == Code::kNoWorker || reply.code() == Code::kDenied;
         if (gone && found != running_.end() && found->second <= asked_at) {
           running_.erase(found);
-          note_lost_worker();
+          note_lost_worker(nodes[position]);
         }
         const auto kept = net::parse<node::KeepWorker::Reply>(reply);
-        if (kept.ok()) hear(nodes[position], *kept);
+        if (!kept.ok()) return;
+        lost_.erase(nodes[position]);
+        hear(nodes[position], *kept);
       });
 }
 

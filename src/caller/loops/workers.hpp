@@ -75,8 +75,9 @@ class Workers {
   };
 
   worker::Outcome start(const std::vector<NodeId>& nodes);
-  void note_loss();
-  void note_lost_worker();
+  // These two need the mutex.
+  void note_loss(NodeId node);
+  void note_lost_worker(NodeId node);
   void note_failed_start(NodeId node);
   Status read_executable();
   Status ask_if_cancelled();
@@ -108,6 +109,7 @@ class Workers {
   ProgramId program_{};
   std::map<NodeId, std::uint64_t> running_;  // With the number of its start.
   std::set<NodeId> idle_;                    // Were left so, and may have ended.
+  std::set<NodeId> lost_;  // Their loss has been noted, and no worker there has answered since.
   std::map<NodeId, Trial> trials_;
   std::uint64_t starts_ = 0;
   node::Activity activity_;
