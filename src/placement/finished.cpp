@@ -10,6 +10,7 @@ bool Finished::add(std::uint64_t block, std::uint32_t block_size, std::uint32_t 
                    std::uint32_t count) {
   if (count == 0 || first >= block_size || count > block_size - first) return false;
   Marks& marks = blocks_[block];
+  marks.size = block_size;
   if (count > block_size - marks.count) return false;
   if (count < block_size) {
     marks.bits.resize((block_size + 63) / 64);
@@ -21,6 +22,26 @@ bool Finished::add(std::uint64_t block, std::uint32_t block_size, std::uint32_t 
   }
   marks.count += count;
   if (marks.count == block_size) marks.bits = std::vector<std::uint64_t>();
+  return true;
+}
+
+// All but a block's first and last take the short way, on which misses of the cache overlap.
+bool Finished::add_singles(std::uint32_t high, std::span<const std::uint32_t> lows,
+                           int position_bits,
+                           absl::FunctionRef<std::uint32_t(std::uint64_t)> size_of) {
+  for (const std::uint32_t low : lows) {
+    const std::uint64_t block = (std::uint64_t{high} << 32 | low) >> position_bits;
+    const std::uint32_t position = low & ((std::uint64_t{1} << position_bits) - 1);
+    const auto found = blocks_.find(block);
+    if (found == blocks_.end() || found->second.count + 1 >= found->second.size) [[unlikely]] {
+      if (!add(block, size_of(block), position, 1)) return false;
+      continue;
+    }
+    Marks& marks = found->second;
+    if (position >= marks.size || marks.has(position)) return false;
+    marks.bits[position / 64] |= std::uint64_t{1} << position % 64;
+    ++marks.count;
+  }
   return true;
 }
 

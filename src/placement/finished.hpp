@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <cstdint>
 #include <span>
@@ -17,6 +18,11 @@ class Finished {
   // False if any lies outside the block, or is known already and so would count twice.
   [[nodiscard]] bool add(std::uint64_t block, std::uint32_t block_size, std::uint32_t first,
                          std::uint32_t count);
+  // Likewise for single ones. Each is `high` and one of `lows`, which together are a block and then
+  // `position_bits` of a position. `size_of` gives 0 for a block that may have none.
+  [[nodiscard]] bool add_singles(std::uint32_t high, std::span<const std::uint32_t> lows,
+                                 int position_bits,
+                                 absl::FunctionRef<std::uint32_t(std::uint64_t)> size_of);
 
   // The first position from `first` on that is finished, or is not. Or else `end`.
   std::uint32_t find(std::uint64_t block, std::uint32_t first, std::uint32_t end,
@@ -28,6 +34,7 @@ class Finished {
 
  private:
   struct Marks {
+    std::uint32_t size = 0;
     std::uint32_t count = 0;
     std::vector<std::uint64_t> bits;  // None once the block is whole.
 

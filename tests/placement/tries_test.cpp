@@ -289,5 +289,31 @@ TEST(Finished, AgreesWithAListOfFlags) {
   }
 }
 
+TEST(Finished, TakesSinglesAsItWouldOneByOne) {
+  std::mt19937 random(2);
+  for (int round = 0; round < 200; ++round) {
+    const std::uint32_t high = random() % 3;
+    const int bits = static_cast<int>(random() % 8);
+    const std::uint64_t first = std::uint64_t{high} << 32 >> bits;
+    // The first block starts elsewhere, and the second is padded.
+    const auto size_of = [&](std::uint64_t block) {
+      return block == first ? 0 : block == first + 1 ? 1U << bits >> 1 : 1U << bits;
+    };
+    Finished together, apart;
+    for (int k = 0; k < 20 << bits; ++k) {
+      const std::uint32_t low = random() % (4U << bits);
+      const std::uint64_t block = first + (low >> bits);
+      const std::uint32_t size = size_of(block), position = low % (1U << bits);
+      const bool is_news = apart.add(block, size, position, 1);
+      ASSERT_EQ(random() % 8 == 0 ? together.add(block, size, position, 1)
+                                  : together.add_singles(high, {&low, 1}, bits, size_of),
+                is_news);
+      const std::uint32_t from = random() % (size + 1);
+      for (const bool flag : {false, true})
+        ASSERT_EQ(together.find(block, from, size, flag), apart.find(block, from, size, flag));
+    }
+  }
+}
+
 }  // namespace
 }  // namespace tarn::placement

@@ -1,17 +1,21 @@
 #include "worker/execute/resender.hpp"
 
+#include <ranges>
+
 #include "worker/execute/thread_scheduler.hpp"
 
 namespace tarn::worker {
 namespace {
 
-constexpr std::size_t kMostKnownOrigins = 1 << 16;
+constexpr std::size_t kMostKnownOrigins = 1 << 18;
 constexpr std::size_t kMostUntold = 1 << 18;
 
 }  // namespace
 
 Resender::Resender(ThreadScheduler& thread)
-    : thread_(thread), launch_(thread.launch()), is_busy_(launch_.resumption().resumes()) {}
+    : thread_(thread), launch_(thread.launch()), is_busy_(launch_.resumption().resumes()) {
+  if (is_busy_) position_bits_ = FinishedIterations::position_bits(launch_.pieces()->layout());
+}
 
 void Resender::advance() {
   const Tape::Part* part = launch_.resumption().take_part();
@@ -74,7 +78,8 @@ const Resender::Origin& Resender::origin_of(BlockNumber block) {
   const auto [origin, is_new] = origins_.try_emplace(block);
   if (is_new) {
     const layout::Layout& loop = launch_.pieces()->layout();
-    origin->second = {&news_[launch_.starts().home_of(loop, block)],
+    FinishedIterations& news = news_[launch_.starts().home_of(loop, block)];
+    origin->second = {&news, &news.singles[std::uint64_t{block} << position_bits_ >> 32],
                       loop.is_cyclic() || loop.indices_of(block).size() != loop.block_elements()};
   }
   return origin->second;
@@ -93,20 +98,24 @@ void Resender::tell_of_word(std::uint64_t word) {
     for (int a = 0; a < kMaxRank; ++a)
       position = position * indices.count[a] + (index[a] - indices.first[a]) / indices.step[a];
   }
-  origin.news->singles.push_back(std::uint64_t{place.block} << 32 | position);
+  origin.singles->push_back(
+      static_cast<std::uint32_t>(std::uint64_t{place.block} << position_bits_ | position));
 }
 
 void Resender::send_news() {
   untold_ = 0;
   std::vector<exchange::Parcel> parcels;
   for (auto& [node, news] : news_) {
-    if (news.pieces.empty() && news.singles.empty()) continue;
+    if (news.pieces.empty() &&
+        std::ranges::all_of(std::views::values(news.singles), std::ranges::empty))
+      continue;
     if (node == launch_.host().self.node) {
       TARN_CHECK(launch_.resumption().note_finished(news));
     } else {
       parcels.push_back({node, exchange::Parcel::Kind::kFinished, wire::encode_flat(news)});
     }
-    news = {};
+    news.pieces.clear();
+    for (auto& [high, lows] : news.singles) lows = std::vector<std::uint32_t>();
   }
   launch_.exchange().post(std::move(parcels));
 }

@@ -24,6 +24,7 @@ class Resender {
   // What it needs to know of one of the loop's blocks.
   struct Origin {
     FinishedIterations* news = nullptr;
+    std::vector<std::uint32_t>* singles = nullptr;  // In that.
     bool is_padded = false;
   };
   const Origin& origin_of(BlockNumber block);
@@ -31,6 +32,7 @@ class Resender {
   ThreadScheduler& thread_;
   Launch& launch_;
   bool is_busy_;
+  int position_bits_ = 0;
   std::map<NodeId, FinishedIterations> news_;
   std::size_t untold_ = 0;
   absl::flat_hash_map<BlockNumber, Origin> origins_;

@@ -104,24 +104,25 @@ void Resumption::lose_parts(const Status& cause) {
 
 bool Resumption::note_finished(const FinishedIterations& news) {
   const layout::Layout& loop = launch_.pieces()->layout();
-  absl::flat_hash_map<std::uint64_t, std::uint32_t> sizes;
-  const auto add = [&](std::uint64_t block, std::uint64_t first, std::uint64_t count) {
-    const auto [size, is_new] = sizes.try_emplace(block, 0);
-    if (is_new && block < loop.block_count() &&
-        launch_.starts().home_of(loop, block) == launch_.host().self.node)
-      size->second = loop.indices_of(block).size();
-    resumed_ += count;
-    return (first | count) <= UINT32_MAX && finished_.add(block, size->second, first, count);
+  const auto size_of = [&](std::uint64_t block) -> std::uint32_t {
+    const bool starts_here = block < loop.block_count() &&
+                             launch_.starts().home_of(loop, block) == launch_.host().self.node;
+    return starts_here ? loop.indices_of(block).size() : 0;
+  };
+  const auto add_piece = [&](const PieceRef& piece) {
+    resumed_ += piece.count;
+    return static_cast<std::uint64_t>(piece.begin | piece.count) <= UINT32_MAX &&
+           finished_.add(piece.block_or_chunk, size_of(piece.block_or_chunk), piece.begin,
+                         piece.count);
+  };
+  const auto add_singles = [&](const auto& singles) {
+    resumed_ += singles.second.size();
+    return finished_.add_singles(singles.first, singles.second,
+                                 FinishedIterations::position_bits(loop), size_of);
   };
   const std::lock_guard lock(mutex_);
-  return is_held_ &&
-         std::ranges::all_of(news.pieces,
-                             [&](const PieceRef& piece) {
-                               return add(piece.block_or_chunk, piece.begin, piece.count);
-                             }) &&
-         std::ranges::all_of(news.singles, [&](std::uint64_t single) {
-           return add(single >> 32, single & UINT32_MAX, 1);
-         });
+  return is_held_ && std::ranges::all_of(news.pieces, add_piece) &&
+         std::ranges::all_of(news.singles, add_singles);
 }
 
 std::uint32_t Resumption::count_sweeps(std::uint32_t quiet_times) {

@@ -1,6 +1,9 @@
 // How a launch's workers send each other records, writes and pieces.
 #pragma once
 
+#include <bit>
+#include <map>
+
 #include "net/frame.hpp"
 #include "worker/exchange/router.hpp"
 #include "worker/job.hpp"
@@ -20,8 +23,14 @@ struct PieceRef {
 // For the worker where they start. See launch/resumption.hpp.
 struct FinishedIterations {
   std::vector<PieceRef> pieces;
-  std::vector<std::uint64_t> singles;  // A block, and in the low half a position in it.
+  // Each is a number: its block, and in the low `position_bits()` its position there. These are the
+  // low halves, under the high ones.
+  std::map<std::uint32_t, std::vector<std::uint32_t>> singles;
   TARN_FIELDS(pieces, singles)
+
+  static int position_bits(const layout::Layout& loop) {
+    return std::bit_width(static_cast<std::uint32_t>(loop.block_elements() - 1));
+  }
 };
 
 // Goes ahead of the records of a range that a worker gives up. See launch/handing.hpp.
