@@ -40,3 +40,8 @@ and don't share four cores with them. Eight machines do. They also try the scrip
 
 Does any of the five doubtful ways to move work gain 5% of the nightly beyond memory? They act on machines that their hosts starve by turns, which 32 machines
 nearly always have, and one machine can only imitate. Each is switched off alone, three times in turn, on the same 32.
+
+## The third question
+
+When do threads wait in the scattered step among 128 machines, and for whom? On 32 that step takes only a fifth longer than on 8, so fewer than 128 don't show the loss.
+The same machines then try each cure alone beside the old rules, and a power cut in the save.
