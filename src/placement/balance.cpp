@@ -32,7 +32,7 @@ class Levelling {
   Levelling(std::span<const Capacity> nodes, std::span<const Work> work, double level_ns)
       : nodes_(nodes.begin(), nodes.end()), work_(work), level_ns_(level_ns) {
     for (std::size_t node = 0; node < nodes_.size(); ++node)
-      if (!is_over(node)) takers_.emplace(finish_ns(nodes_[node]), node);
+      if (!is_over(node) && nodes_[node].may_take) takers_.emplace(finish_ns(nodes_[node]), node);
   }
 
   // `order` has the work with the most for each block first.

@@ -15,6 +15,7 @@ struct Capacity {
   double unit_ns = 0;  // For a unit of work of weight 1.
   double ns_per_byte = 0;
   double cpu_ns_per_byte = 0;
+  bool may_take = true;  // Not if it has work of unknown length.
 };
 
 // Units of work that wait at one node, and are counted in its Capacity. Nodes are positions.

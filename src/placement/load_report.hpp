@@ -40,7 +40,7 @@ struct TimedWork {
   TARN_FIELDS(count, ns)
 };
 
-// Times are by the clock, and for the worker as a whole. Each is 0 until it has been measured.
+// Times are by the clock, and for the worker as a whole. Each is 0 while it is not known.
 struct WorkerLoad {
   NodeId node{};
   std::uint32_t threads = 0;
@@ -54,6 +54,7 @@ struct WorkerLoad {
   float iteration_ns = 0;
   float iteration_cpu_ns = 0;
   float iteration_bytes = 0;  // Of the blocks that they read.
+  float opening_ns = 0;       // What each adds by opening those, which a loan doesn't spare it.
   std::int64_t records = 0;   // That wait here.
   float record_ns = 0;
   float part_bytes = 0;  // What a call reads.
@@ -66,8 +67,9 @@ struct WorkerLoad {
   std::uint32_t ranges_ahead = 0;  // Of blocks that its sweep has not begun, and others can read.
   float range_ns = 0;              // In this sweep so far.
   TARN_FIELDS(node, threads, is_busy, is_scouting, is_paced, awaits_sweep, delivered, held_ns,
-              iterations_left, iteration_ns, iteration_cpu_ns, iteration_bytes, records, record_ns,
-              part_bytes, ns_per_byte, longest_queues, run, may_help, ranges_ahead, range_ns)
+              iterations_left, iteration_ns, iteration_cpu_ns, iteration_bytes, opening_ns, records,
+              record_ns, part_bytes, ns_per_byte, longest_queues, run, may_help, ranges_ahead,
+              range_ns)
 };
 
 struct LoadReport {

@@ -57,7 +57,7 @@ double median_of(std::span<const WorkerLoad> loads, Field field, double prior) {
 double own_or_usual(double own, double usual) { return own > kTellingRatio * usual ? own : usual; }
 
 double ns_left(const WorkerLoad& load) {
-  return static_cast<double>(load.iterations_left) * load.iteration_ns +
+  return static_cast<double>(load.iterations_left) * (load.iteration_ns + load.opening_ns) +
          static_cast<double>(load.records) * load.record_ns;
 }
 
@@ -214,9 +214,9 @@ std::vector<Shift> Planner::choose(std::span<const Capacity> nodes, std::span<co
     return shifts;
   }
   Balance best = balance(nodes, work, least_gain_ns);
-  if (!best.shifts.empty()) {
-    decisions_.unbalanced_ns += best.before_ns;
-    decisions_.balanced_ns += best.after_ns;
+  if (!best.shifts.empty() && best.before_ns > decisions_.unbalanced_ns) {
+    decisions_.unbalanced_ns = best.before_ns;
+    decisions_.balanced_ns = best.after_ns;
   }
   return std::move(best.shifts);
 }
@@ -322,7 +322,8 @@ std::vector<Transfer> Planner::loans(const Loads& loads) {
   std::vector<Capacity> nodes;
   std::vector<Work> work;
   for (const WorkerLoad& load : loads) {
-    const bool is_timed = load.iterations_left > 0 && load.iteration_cpu_ns > 0;
+    const bool is_timed =
+        load.iterations_left > 0 && load.iteration_ns > 0 && load.iteration_cpu_ns > 0;
     const double least_ns =
         kLeastLentIterationNs + load.iteration_bytes * (kLeastLentNsPerByte + load.ns_per_byte);
     if (loop_.policy.kind == Policy::Kind::kRandom ? load.iterations_left > 0
@@ -334,7 +335,8 @@ std::vector<Transfer> Planner::loans(const Loads& loads) {
     nodes.push_back(
         {.busy_ns = ns_left(load),
          .unit_ns = is_timed ? load.iteration_ns / load.iteration_cpu_ns : kLoanPenalty / threads,
-         .ns_per_byte = kCpuNsPerByte});
+         .ns_per_byte = kCpuNsPerByte,
+         .may_take = is_timed || load.iterations_left == 0});
   }
   std::vector<Transfer> loans;
   std::vector<double> borrowed(loads.size());

@@ -25,8 +25,8 @@ struct Decisions {
   std::uint64_t waves = 0;
   std::uint64_t sweeps = 0;
   std::uint64_t copies = 0;
-  double unbalanced_ns = 0;  // The time left, summed over the plans that shifted work,
-  double balanced_ns = 0;    // and what they brought it down to.
+  double unbalanced_ns = 0;  // The longest time left, of the plans that shifted work,
+  double balanced_ns = 0;    // and what that plan meant to bring it down to.
   TARN_FIELDS(waves, sweeps, copies, unbalanced_ns, balanced_ns)
 
   void add(const Decisions& other);

@@ -6,6 +6,7 @@
 
 #include "base/codec/encoders.hpp"
 #include "net/transport.hpp"
+#include "placement/estimate.hpp"
 #include "store/client/client.hpp"
 #include "worker/idle_poll.hpp"
 #include "worker/job.hpp"
@@ -48,7 +49,7 @@ struct Host {
   codec::Encoders encoders;  // For the loop's thread to hand out.
 
   // What the loop's thread has measured in earlier launches.
-  std::map<const detail::Kernel*, float> record_ns;
+  std::map<const detail::Kernel*, placement::Estimate> record_times;
   std::map<const detail::Kernel*, workspace::WritingHabit> habits;
 };
 

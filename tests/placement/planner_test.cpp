@@ -251,6 +251,19 @@ TEST_F(Planning, OnlyIterationsThatAreWorthItAreLent) {
   EXPECT_EQ(lent(90'000, 10'000, 100e6), 0);
 }
 
+TEST_F(Planning, AWorkerWhoseTimeIsUnknownNeitherLendsNorBorrows) {
+  start(4);
+  load_report.workers[0].iterations_left = load_report.workers[1].iterations_left = 90'000;
+  load_report.workers[0].iteration_ns = load_report.workers[0].iteration_cpu_ns = 10'000;
+  load_report.workers[1].iteration_cpu_ns = 10'000;
+  const std::vector<Transfer> loans = plan().loans;
+  EXPECT_EQ(loans.size(), 2);
+  for (const Transfer& loan : loans) {
+    EXPECT_EQ(loan.from, NodeId{0});
+    EXPECT_NE(loan.to, NodeId{1});
+  }
+}
+
 TEST_F(Planning, IterationsThatDoLittleWithMuchDataAreNotLent) {
   const auto loans = [&](float bytes) {
     start(2);

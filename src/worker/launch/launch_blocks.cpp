@@ -76,6 +76,7 @@ const std::uintptr_t* const* LaunchBlocks::tables() {
 Result<Buffer> LaunchBlocks::hold(const BlockKey& key) {
   TARN_CHECK(reads_itself(key));
   read_ahead_.take(key);
+  const Stopwatch::Running running(opening_);
   return launch_.or_give_up(source_.read(key));
 }
 

@@ -6,6 +6,7 @@
 #include "worker/launch/copies.hpp"
 #include "worker/launch/loader.hpp"
 #include "worker/launch/pinned_blocks.hpp"
+#include "worker/launch/stopwatch.hpp"
 
 namespace tarn::worker {
 
@@ -66,6 +67,9 @@ class LaunchBlocks {
   void show_to_all_threads(const workspace::BlockKey& key) { copies_.show(key); }
   // Of the blocks that iterations have gone through.
   std::uint64_t bytes_scanned() const { return bytes_scanned_; }
+  // Runs while a thread waits for a block of this home, applies earlier writes to it, or makes
+  // room.
+  Stopwatch& opening() { return opening_; }
   // Whether memory is short, and each piece of the loop goes through a large stack of blocks, as
   // series do. A borrower's copies of those and its own stack would keep pushing each other out.
   bool are_too_many_to_lend() const;
@@ -83,6 +87,7 @@ class LaunchBlocks {
   Copies copies_;
   ReadAhead read_ahead_;
   std::atomic<std::uint64_t> bytes_scanned_ = 0;
+  Stopwatch opening_;
   Loader loader_{launch_, source_, read_ahead_};
 };
 

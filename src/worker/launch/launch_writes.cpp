@@ -60,11 +60,13 @@ Result<std::shared_ptr<workspace::Draft>> LaunchWrites::draft(const BlockKey& ke
 }
 
 Result<workspace::DenseWrites> LaunchWrites::dense_writes(const BlockKey& key) {
+  const Stopwatch::Running running(launch_.blocks().opening());
   const auto found = draft(key);
   return found.ok() ? launch_.or_give_up((*found)->open()) : found.status();
 }
 
 Result<workspace::DenseWrites> LaunchWrites::own_terms(const BlockKey& key) {
+  const Stopwatch::Running running(launch_.blocks().opening());
   note_written(key);
   const auto found = slices_.own_terms(key);
   return launch_.or_give_up<workspace::DenseWrites>(found.ok() ? (*found)->open() : found.status());

@@ -11,6 +11,8 @@ constexpr std::size_t kQueuesReported = 64;
 constexpr int kGrainsInBudget = 4;
 constexpr Duration kBetweenAnswersWhileHeld = std::chrono::milliseconds(500);
 constexpr double kShortestTimedNs = 1e6;
+// A loop's last few records mostly wait for their blocks, and the next loop's routes rest on this.
+constexpr double kRecordsRememberedNs = 100e6;
 
 }  // namespace
 
@@ -30,17 +32,25 @@ void Reporter::ask(std::optional<Duration> budget, Done<Outcome> done) {
   // Most launches end sooner. Their timers then go off together, and wake the loop once.
   const Duration grain = *budget / kGrainsInBudget + Duration(1);
   const Duration late = grain - (asked_at_ + *budget).time_since_epoch() % grain;
-  answer_after(*budget + late, true);
+  // The first half of a round predicts the second, so that no answer is without a check.
+  unless_answered(*budget / 2 + late, [this, rest = *budget / 2] {
+    measure();
+    answer_after(rest, true);
+  });
 }
 
 // A worker that is held has no news, and would only be asked again at once.
 void Reporter::answer_after(Duration delay, bool may_put_off) {
+  unless_answered(delay, [this, may_put_off] {
+    const bool puts_off = may_put_off && launch_.host().pace.is_held();
+    puts_off ? answer_after(kBetweenAnswersWhileHeld, false) : answer();
+  });
+}
+
+void Reporter::unless_answered(Duration delay, Task task) {
   launch_.host().loop.after(
-      delay, [this, launch = launch_.weak_from_this(), answers = answers_, may_put_off] {
-        const auto alive = launch.lock();
-        if (!alive || answers != answers_) return;
-        may_put_off&& launch_.host().pace.is_held() ? answer_after(kBetweenAnswersWhileHeld, false)
-                                                    : answer();
+      delay, [this, launch = launch_.weak_from_this(), answers = answers_, task = std::move(task)] {
+        if (const auto alive = launch.lock(); alive && answers == answers_) task();
       });
 }
 
@@ -83,9 +93,9 @@ placement::WorkerLoad Reporter::load(bool is_busy) {
   Host& host = launch_.host();
   Exchange& exchange = launch_.exchange();
   const exchange::BlockQueues& queues = exchange.queues();
-  time_iterations();
-  time_records();
-  const auto measured = host.record_ns.find(&launch_.kernel());
+  measure();
+  const auto measured = host.record_times.find(&launch_.kernel());
+  const Pieces* const pieces = launch_.pieces();
   placement::WorkerLoad load{
       .node = host.self.node,
       .threads = launch_.threads(),
@@ -95,14 +105,19 @@ placement::WorkerLoad Reporter::load(bool is_busy) {
       .awaits_sweep = awaits_sweep(),
       .delivered = exchange.delivered(),
       .held_ns = static_cast<float>((host.loop.now() - asked_at_).count()),
-      .iterations_left = launch_.pieces() != nullptr ? launch_.pieces()->left() : 0,
-      .iteration_ns = iteration_ns_,
-      .iteration_cpu_ns = iteration_cpu_ns_,
+      .iterations_left = pieces != nullptr ? pieces->left() : 0,
+      .iteration_ns = iteration_time_.ns(),
+      .iteration_cpu_ns = iteration_cpu_time_.ns(),
       .iteration_bytes = iteration_bytes_,
       .records = static_cast<std::int64_t>(queues.iterations()),
-      .record_ns = measured != host.record_ns.end() ? measured->second : 0,
+      .record_ns = measured != host.record_times.end() ? measured->second.ns() : 0,
       .part_bytes = exchange.part_bytes,
       .ns_per_byte = static_cast<float>(host.link.ns_per_byte())};
+  // The latest block is open for iterations that have yet to start.
+  if (load.iterations_left > 0)
+    load.opening_ns = static_cast<float>(
+        launch_.blocks().opening().ns() / launch_.threads() /
+        static_cast<double>(pieces->started() + pieces->layout().block_elements()));
   launch_.shared_sweep().describe(load);
   load.run = {static_cast<double>(exchange.records_run),
               static_cast<double>(exchange.records_awake_ns)};
@@ -121,38 +136,48 @@ double Reporter::cpu_ns() const {
                                         : launch_.turns_ns();
 }
 
+void Reporter::measure() {
+  if (launch_.pieces() != nullptr) time_iterations();
+  time_records();
+}
+
 // Iterations may differ widely, so only the latest count. But those that wait for calls start in
 // bursts, as replies come, and are timed over the whole loop.
 void Reporter::time_iterations() {
-  if (launch_.pieces() == nullptr) return;
-  const bool is_alone = launch_.message().members == 1;
+  const double threads = launch_.threads();
+  const double had_ns =
+      launch_.message().members == 1 ? launch_.age_ns() : launch_.turns_ns() / threads;
   const Checkpoint now{launch_.pieces()->started(),
-                       is_alone ? launch_.age_ns() : launch_.turns_ns() / launch_.threads(),
-                       cpu_ns(), static_cast<double>(launch_.blocks().bytes_scanned())};
+                       had_ns - launch_.blocks().opening().ns() / threads, cpu_ns(),
+                       static_cast<double>(launch_.blocks().bytes_scanned())};
   if (launch_.exchange().awaits_calls) iterations_ = start_;
-  const auto count = static_cast<double>(now.count - iterations_.count);
-  if (count > 0 && now.ns - iterations_.ns >= kShortestTimedNs) {
-    // If the first few have mostly waited, what was used is the launch's set-up, and not their own.
-    const double used_ns = now.cpu_ns - iterations_.cpu_ns;
-    const bool is_set_up = iteration_ns_ == 0 && 2 * used_ns < now.ns - iterations_.ns;
-    iteration_ns_ = static_cast<float>((now.ns - iterations_.ns) / count);
-    iteration_cpu_ns_ = is_set_up ? 0 : static_cast<float>(used_ns / count);
-    iteration_bytes_ = static_cast<float>(std::max((now.bytes - iterations_.bytes) / count,
-                                                   now.bytes / static_cast<double>(now.count)));
-    iterations_ = now;
-  } else if (launch_.pieces()->left() == 0) {
-    iterations_ = now;
+  const Checkpoint& last = iterations_;
+  const placement::TimedWork started{static_cast<double>(now.count - last.count), now.ns - last.ns};
+  // If none has started for as long again, the last ones are still running.
+  const bool is_stuck = started.count == 0 && last_started_.count > 0 &&
+                        2 * started.ns >= last_started_.ns && launch_.pieces()->left() > 0;
+  if (started.ns < kShortestTimedNs || (started.count == 0 && !is_stuck)) {
+    if (launch_.pieces()->left() == 0) iterations_ = now;
+    return;
   }
+  if (!is_stuck) last_started_ = started;
+  const double count = last_started_.count;
+  iteration_time_.check({count, started.ns});
+  // The process also works for others, and on what its threads wait for.
+  iteration_cpu_time_.check({count, std::min(now.cpu_ns - last.cpu_ns, started.ns * threads)});
+  iteration_bytes_ = static_cast<float>(
+      std::max((now.bytes - last.bytes) / count, now.bytes / static_cast<double>(now.count)));
+  if (!is_stuck) iterations_ = now;
 }
 
 void Reporter::time_records() {
   const Checkpoint now{launch_.exchange().records_run,
                        static_cast<double>(launch_.exchange().records_ns)};
   if (now.count == records_.count || now.ns - records_.ns < kShortestTimedNs) return;
-  const auto latest = static_cast<float>((now.ns - records_.ns) / launch_.threads() /
-                                         static_cast<double>(now.count - records_.count));
-  float& known = launch_.host().record_ns[&launch_.kernel()];
-  known = known == 0 ? latest : (known + latest) / 2;
+  launch_.host()
+      .record_times.try_emplace(&launch_.kernel(), kRecordsRememberedNs)
+      .first->second.check({static_cast<double>(now.count - records_.count),
+                            (now.ns - records_.ns) / launch_.threads()});
   records_ = now;
 }
 

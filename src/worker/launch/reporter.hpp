@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "placement/estimate.hpp"
 #include "worker/outcome.hpp"
 #include "worker/timesheet/timesheet.hpp"
 
@@ -36,10 +37,12 @@ class Reporter {
   };
 
   void answer_after(Duration delay, bool may_put_off);
+  void unless_answered(Duration delay, Task task);
   void answer();
   bool awaits_sweep() const;
   placement::WorkerLoad load(bool is_busy);
   double cpu_ns() const;
+  void measure();
   void time_iterations();
   void time_records();
 
@@ -53,8 +56,9 @@ class Reporter {
   const Checkpoint start_;
   Checkpoint iterations_ = start_;
   Checkpoint records_;
-  float iteration_ns_ = 0;
-  float iteration_cpu_ns_ = 0;
+  placement::TimedWork last_started_;  // The iterations that were timed last.
+  placement::Estimate iteration_time_;
+  placement::Estimate iteration_cpu_time_;
   float iteration_bytes_ = 0;
 };
 
