@@ -120,7 +120,8 @@ void Exchange::allow_round() {
   is_spacing_ = between_rounds_ >= kShortestBetweenRounds && loop.now() < spaced_until_;
   for (exchange::BlockQueues* queues : {&queues_, &listed_writes_})
     queues->allow_rounds(is_spacing_ ? 1 : exchange::BlockQueues::kAnyRounds);
-  launch_.add_work();  // Even if there is none: a resting thread may just have taken it.
+  // Even if no record waits: a resting thread may just have taken it.
+  if (launch_.has_added_work()) launch_.add_work();
   const std::uint64_t round = ++rounds_;
   if (!is_spacing_) return;
   loop.after(between_rounds_, [this, round, launch = launch_.weak_from_this()] {
