@@ -14,6 +14,8 @@ namespace {
 
 constexpr std::size_t kOtherHomes = 5;             // For a hot group, whose replicas are too few.
 constexpr std::uint64_t kFewestBlocksToSlice = 2;  // For each group.
+// Among many nodes, one or another is always coming back, and is not worth a wait for saves.
+constexpr std::size_t kNodesPerSpare = 32;
 
 placement::SpeedOf speeds_in(const Program& program) {
   return [&program, now = program.connection->loop().now(), health = program.health.view(),
@@ -127,7 +129,9 @@ bool can_improve_on(const ChosenHomes& present, Program& program, const catalog:
     return placement::time_on(homes, std::span(map.groups).subspan(present.tier.first),
                               speeds_in(program), sizes_in(program));
   };
-  return next.nodes().size() > now.nodes().size() || gain * time_on(next) < time_on(now);
+  const std::size_t nodes = now.nodes().size();
+  return next.nodes().size() > nodes + nodes / kNodesPerSpare ||
+         gain * time_on(next) < time_on(now);
 }
 
 std::vector<NodeId> fit_nodes(const Program& program, const catalog::ClusterMap& map) {

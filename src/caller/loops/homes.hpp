@@ -16,7 +16,7 @@ struct ChosenHomes {
 ChosenHomes choose_homes(Program& program, const catalog::ClusterMap& map,
                          const std::vector<NodeId>& leaders, const Arrays::Census& arrays,
                          const store::Snapshot& snapshot);
-// Whether a new choice would have more nodes, or be over `gain` times as quick.
+// Whether a new choice would have over 3% more nodes, or be over `gain` times as quick.
 bool can_improve_on(const ChosenHomes& present, Program& program, const catalog::ClusterMap& map,
                     const std::vector<NodeId>& leaders, double gain);
 
