@@ -20,6 +20,7 @@ constexpr double kLoanPenalty = 1.2;           // A borrower must fetch what the
 // borrower at most this many iterations, which last until the next load report.
 constexpr double kMostLeftAfterLoan = 1 << 25;
 constexpr double kLeastRouteGainNs = 1e6;
+constexpr double kGrowthWorthRoutes = 0.5;  // Of any owner's demand.
 constexpr double kLeastMoveGainNs = 2e6;
 constexpr double kLeastLoanGainNs = 10e6;
 
@@ -116,7 +117,7 @@ std::optional<Plan> Planner::answer(const LoadReport& load_report, double taken_
     LoadReport all{.forecast = std::move(forecast_)};
     all.add({.forecast = load_report.forecast});
     forecast_ = std::move(all.forecast);
-    add_routes(plan, loads);
+    if (has_outgrown_routes()) add_routes(plan, loads);
   } else if (!any(&WorkerLoad::is_paced)) {
     plan.moves = moves(loads);
   }
@@ -235,6 +236,20 @@ bool Planner::is_chance_find(const BlockRef& block, const Demand& demand) const 
   if (loop_.policy.kind == Policy::Kind::kRandom) return block.block % 3 == 0;
   return demand.per_sampled >= kThinSample &&
          demand.iterations < kTellingSamples * demand.per_sampled;
+}
+
+// New routes cost new copies, and serve only the records that are still to come.
+bool Planner::has_outgrown_routes() {
+  std::map<NodeId, double> demands;
+  for (const auto& [block, demand] : forecast_) demands[demand.owner] += demand.iterations;
+  double mean = 0;
+  for (const auto& [owner, routed] : routed_) mean += routed / std::ssize(loop_.nodes);
+  const bool has_grown = std::ranges::any_of(demands, [&](const auto& entry) {
+    const double routed = routed_[entry.first];
+    return entry.second - routed > kGrowthWorthRoutes * std::max(routed, mean);
+  });
+  if (has_grown) routed_ = std::move(demands);
+  return has_grown || loop_.policy.kind == Policy::Kind::kRandom;
 }
 
 // Among millions of blocks, a sample misses most of the hot ones. But it does tell which groups are

@@ -67,6 +67,7 @@ class Planner {
   Transfer transfer_for(const BlockRef& block, const Work& work, const Shift& shift);
 
   bool is_chance_find(const BlockRef& block, const Demand& demand) const;
+  bool has_outgrown_routes();
   void add_routes(Plan& plan, const Loads& loads);
   std::vector<Transfer> moves(const Loads& loads);
   std::vector<Transfer> loans(const Loads& loads);
@@ -78,6 +79,7 @@ class Planner {
   std::minstd_rand random_;
   Decisions decisions_;
   Demands forecast_;
+  std::map<NodeId, double> routed_;  // Each owner's part of it, when the routes were chosen.
   std::optional<std::uint64_t> delivered_ = 0;  // By all workers, as of the last load report.
   double overhead_ns_ = 0;                      // Of a wave.
   double age_ns_ = 0;

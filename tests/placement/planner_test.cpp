@@ -216,6 +216,18 @@ TEST_F(Planning, ALaterLoopUsesTheSameCopiesUntilTheArrayIsWritten) {
   EXPECT_EQ(copies(), first);
 }
 
+TEST_F(Planning, ALateForecastChangesTheRoutesOnlyIfItChangesThePicture) {
+  start(20);
+  forecast(16'000);
+  EXPECT_TRUE(plan().has_routes);
+  forecast(1000);
+  for (int late = 0; late < 7; ++late) EXPECT_FALSE(plan().has_routes);
+  forecast(2000);
+  EXPECT_TRUE(plan().has_routes) << "they add up";
+  load_report.forecast = {{{1, 399}, {NodeId{19}, kPlannedBlockBytes, 2e6}}};
+  EXPECT_THAT(plan().routes, ::testing::Contains(::testing::Field(&Transfer::from, NodeId{19})));
+}
+
 TEST_F(Planning, AFixedFractionKeepsCallsAtTheirOwners) {
   start(20, "ship");
   forecast(500, true);
