@@ -29,7 +29,7 @@ class LaunchBlocks {
   // Between fibers: lets go of the calling thread's blocks, so that they can leave memory or, once
   // the launch is over, change in place.
   void unpin() { pinned_[PinnedBlocks::seat()].let_all_go(); }
-  void unpin(Slot slot) { pinned_[PinnedBlocks::seat()].let_go_of(slot); }
+  void unpin(detail::Slot slot) { pinned_[PinnedBlocks::seat()].let_go_of(slot); }
 
   // Nothing, once the launch has been given up, if the block's group is not in the snapshot.
   std::optional<NodeId> home_of(const workspace::BlockKey& key);
