@@ -135,13 +135,14 @@ struct Plan {
   std::int64_t budget_ns = 0;       // A worker that is still busy answers after this long.
   std::int64_t left_ns = 0;         // Of the work that the busiest worker has in hand.
   bool has_routes = false;          // If so, they replace the earlier ones.
+  bool is_routed = false;           // By most workers' samples, so no scout need wait for its own.
   std::vector<Transfer> routes;     // Of records to come. An amount is a fraction of the block's.
   std::vector<Transfer> moves;      // Of that many records that wait.
   std::vector<Transfer> loans;      // Of that many iterations that have not started.
   std::vector<Handover> handovers;  // Go with the routes, and apply to blocks that have none.
   std::vector<Help> helps;
-  TARN_FIELDS(wave, sweep, has_iterations, passes, budget_ns, left_ns, has_routes, routes, moves,
-              loans, handovers, helps)
+  TARN_FIELDS(wave, sweep, has_iterations, passes, budget_ns, left_ns, has_routes, is_routed,
+              routes, moves, loans, handovers, helps)
 };
 
 }  // namespace tarn::placement

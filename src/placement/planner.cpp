@@ -38,8 +38,8 @@ constexpr std::uint8_t kMostPasses = 3;
 constexpr double kLeastBudgetNs = 4e6;
 constexpr double kMostBudgetNs = 250e6;
 constexpr double kBudgetPerOverhead = 6;
-// In sweeps, idle workers wait for a plan. A straggler's late answers must not space those out.
-constexpr double kMostPacedBudgetNs = 125e6;
+// While records are about, some workers may wait for a plan, or space their rounds by a stale one.
+constexpr double kMostShippingBudgetNs = 125e6;
 // Measurements of like nodes differ by less, so the usual one is the better estimate.
 constexpr double kTellingRatio = 1.5;
 
@@ -121,6 +121,9 @@ std::optional<Plan> Planner::answer(const LoadReport& load_report, double taken_
   } else if (!any(&WorkerLoad::is_paced)) {
     plan.moves = moves(loads);
   }
+  const auto unsampled = std::ranges::count_if(
+      loads, [](const WorkerLoad& load) { return !load.is_scouting && load.iterations_left > 0; });
+  plan.is_routed = !forecast_.empty() && 2 * unsampled <= std::ssize(loads);
   if (!any(&WorkerLoad::is_scouting)) plan.loans = loans(loads);
   plan.budget_ns = static_cast<std::int64_t>(budget_ns(loads));
   for (const WorkerLoad& load : loads)
@@ -371,10 +374,11 @@ std::vector<Transfer> Planner::loans(const Loads& loads) {
 double Planner::budget_ns(const Loads& loads) const {
   const auto [least, most] = std::ranges::minmax(loads, {}, ns_left);
   const double due_ns = std::max(ns_left(least), ns_left(most) / 4);
-  const double budget_ns = std::max(
-      {kLeastBudgetNs, kBudgetPerOverhead * overhead_ns_, std::min(due_ns, kMostBudgetNs)});
-  const bool is_paced = std::ranges::any_of(loads, &WorkerLoad::is_paced);
-  return is_paced ? std::min(budget_ns, kMostPacedBudgetNs) : budget_ns;
+  const bool ships = std::ranges::any_of(loads, [](const WorkerLoad& load) {
+    return load.is_scouting || load.is_paced || load.records > 0;
+  });
+  return std::clamp(std::max(kBudgetPerOverhead * overhead_ns_, due_ns), kLeastBudgetNs,
+                    ships ? kMostShippingBudgetNs : kMostBudgetNs);
 }
 
 }  // namespace tarn::placement

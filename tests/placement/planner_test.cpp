@@ -116,11 +116,25 @@ TEST_F(Planning, SendersThatOnlyAwaitASlowRecipientBeginTheirFirstSweep) {
   EXPECT_EQ(plan().passes, 1);
 }
 
-TEST_F(Planning, AStragglersLateAnswersDoNotSpaceOutThePlansOfASweep) {
+TEST_F(Planning, AStragglersLateAnswersDoNotSpaceOutThePlans) {
   start(2);
-  EXPECT_GT(planner->answer(load_report, 1e9)->budget_ns, 1e9);
-  load_report.workers[0].is_paced = true;
-  EXPECT_LT(planner->answer(load_report, 1e9)->budget_ns, 2e8);
+  EXPECT_LT(planner->answer(load_report, 1e9)->budget_ns, 3e8);
+  for (const auto flag : {&WorkerLoad::is_paced, &WorkerLoad::is_scouting}) {
+    start(2);
+    load_report.workers[0].*flag = true;
+    EXPECT_LT(planner->answer(load_report, 1e9)->budget_ns, 2e8);
+  }
+}
+
+TEST_F(Planning, LateScoutsGoByTheRoutesOfMostWorkersSamples) {
+  start(4);
+  for (WorkerLoad& load : load_report.workers) load.iterations_left = 1000;
+  EXPECT_FALSE(plan().is_routed);
+  forecast(1e5);
+  load_report.workers[0].is_scouting = true;
+  EXPECT_FALSE(plan().is_routed);
+  load_report.workers[1].is_scouting = true;
+  EXPECT_TRUE(plan().is_routed);
 }
 
 TEST_F(Planning, HotBlocksAreSpreadOverAThousandNodes) {

@@ -366,17 +366,11 @@ placement::Demands Exchange::take_forecast() {
   return std::exchange(forecast_, {});
 }
 
-bool Exchange::awaits_routes() const {
-  const Forecast state = forecast_state_;
-  return state == Forecast::kMade || state == Forecast::kTaken;
-}
-
 void Exchange::follow_routes(const placement::Plan& plan) {
   const std::lock_guard lock(mutex_);
   if (plan.has_routes) routes_ = std::make_shared<exchange::Routes>(plan.routes, plan.handovers);
-  if (forecast_state_ != Forecast::kTaken) return;
-  forecast_state_ = Forecast::kAnswered;
-  launch_.host().wake_threads();
+  if ((plan.is_routed || forecast_state_ == Forecast::kTaken) && !is_routed_.exchange(true))
+    launch_.host().wake_threads();
 }
 
 std::shared_ptr<const exchange::Routes> Exchange::routes() const {

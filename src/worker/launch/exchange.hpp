@@ -74,9 +74,8 @@ class Exchange {
   void forecast(const exchange::RecordSorter& sample, Index scouted, Index shipped);
   placement::Demands take_forecast();
   bool has_forecast() const { return forecast_state_ == Forecast::kMade; }
-  // Until the plan that answers the forecast, scouted records should stay.
-  bool awaits_routes() const;
-  // Takes the plan's routes, if it has any. It ends the wait either way.
+  // Scouted records should stay until a plan has answered its forecast, or most workers'.
+  bool awaits_routes() const { return !is_routed_ && forecast_state_ != Forecast::kNone; }
   void follow_routes(const placement::Plan& plan);
   // The worker to ask for a copy of another home's block, so that the home sends it only once.
   NodeId source_of(const placement::BlockRef& block) const;
@@ -91,7 +90,7 @@ class Exchange {
   std::atomic<bool> awaits_calls = false;  // Some have had to wait for calls under way.
 
  private:
-  enum class Forecast : std::uint8_t { kNone, kMade, kTaken, kAnswered };
+  enum class Forecast : std::uint8_t { kNone, kMade, kTaken };
   struct KnownDirectory {
     const placement::HomeTable* homes = nullptr;
     std::shared_ptr<const exchange::Routes> routes;
@@ -118,6 +117,7 @@ class Exchange {
   std::atomic<BlockNumber> place_ = 0;
   std::atomic<Slot> swept_slot_ = detail::kNoSlot;
   std::atomic<Forecast> forecast_state_ = Forecast::kNone;
+  std::atomic<bool> is_routed_ = false;
 
   // For the loop's thread.
   Duration between_rounds_{};
