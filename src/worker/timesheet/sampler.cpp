@@ -15,6 +15,7 @@ namespace {
 
 constexpr Duration kBetweenSamples = std::chrono::milliseconds(20);
 constexpr Duration kBetweenIdleSamples = std::chrono::milliseconds(200);
+constexpr Duration kBetweenHeldSamples = std::chrono::seconds(1);
 constexpr Duration kBetweenMachineSamples = std::chrono::milliseconds(100);
 // So that a stop between two steps is seen.
 constexpr Duration kSamplingOutlastsWork = std::chrono::seconds(2);
@@ -85,7 +86,9 @@ void Sampler::look() {
   const std::optional<Time> before = std::exchange(looked_at_, now);
   Sample sample{.seconds = in_seconds(now - before.value_or(now))};
   const double threads_cpu = look_at_threads(sample);
-  if (!before || now >= totals_.at + kBetweenMachineSamples) look_at_machine(sample, threads_cpu);
+  const bool is_called_for = now < busy_at_ + kBetweenSamples / 2;
+  if (!before || ((!is_drowsy_ || is_called_for) && now >= totals_.at + kBetweenMachineSamples))
+    look_at_machine(sample, threads_cpu);
   const double cpu = os::process_cpu_ns() * 1e-9;
   const double active = cpu - std::exchange(process_cpu_, cpu) + sample.queued;
   const double late = in_seconds(now - due_at_);
@@ -94,14 +97,18 @@ void Sampler::look() {
     stop_ended_ = now;
     for (double& seen : sample.seen) seen *= 1 - late / sample.seconds;
   }
+  bool has_sheets = false;
+  bool is_held = false;
   for (const std::weak_ptr<Timesheet>& known : sheets_) {
     const std::shared_ptr<Timesheet> sheet = known.lock();
-    if (sheet && sheet->take(before ? sample : Sample{})) busy_at_ = now;
+    if (!sheet) continue;
+    has_sheets = true;
+    if (sheet->take(before ? sample : Sample{})) busy_at_ = now;
+    is_held |= sheet->is_held();
   }
-  is_drowsy_ = now > busy_at_ + kBetweenIdleSamples;
-  const bool has_sheets = !std::ranges::all_of(sheets_, &std::weak_ptr<Timesheet>::expired);
+  is_drowsy_ = has_sheets ? is_held || now > busy_at_ + kBetweenIdleSamples : !is_called_for;
   if (!has_sheets && now > busy_at_ + kSamplingOutlastsWork) return looked_at_.reset();
-  look_after(is_drowsy_ ? kBetweenIdleSamples : kBetweenSamples);
+  look_after(is_held ? kBetweenHeldSamples : is_drowsy_ ? kBetweenIdleSamples : kBetweenSamples);
 }
 
 // Gives all the processor time that they have had.
@@ -136,10 +143,12 @@ void Sampler::look_at_machine(Sample& sample, double threads_cpu) {
   const std::string text =
       read_counts(machine_counts_, "/proc/stat", kBytesPerLine * (std::ranges::max(cores) + 2));
   for (const absl::string_view line : absl::StrSplit(text, "\ncpu")) {
-    const std::vector<double> counts = numbers_in(line.substr(0, line.find('\n')));
-    if (line.data() == text.data() || counts.size() <= kStolenColumn ||
-        std::ranges::count(cores, static_cast<int>(counts[0])) == 0)
+    int core = 0;
+    if (!absl::SimpleAtoi(line.substr(0, line.find(' ')), &core) ||
+        std::ranges::count(cores, core) == 0)
       continue;
+    const std::vector<double> counts = numbers_in(line.substr(0, line.find('\n')));
+    if (counts.size() <= kStolenColumn) continue;
     for (const std::size_t column : kBusyColumns) totals.busy += counts[column] * tick;
     totals.stolen += counts[kStolenColumn] * tick;
   }

@@ -1,5 +1,6 @@
 // Looks at a worker's threads fifty times a second while it has work, so that timing them costs
-// bodies nothing, and launches no system call.
+// bodies nothing, and launches no system call. A node has dozens of workers that are held back or
+// between loops, so those hardly look at all.
 #pragma once
 
 #include <sys/types.h>

@@ -17,7 +17,6 @@ auto& entry_for(Values& values, Use use) {
 
 // Why a thread of the launch has found nothing to do.
 Use idle_use_in(Launch& launch, bool is_idle, const Peers::Call* oldest) {
-  if (launch.host().pace.is_held()) return Use::kTurn;
   if (launch.pieces() != nullptr && launch.pieces()->awaits_sweep()) return Use::kPlan;
   if (is_idle) return launch.exchange().queues().empty() ? Use::kRecords : Use::kPlan;
   if (!launch.exchange().has_credit()) return Use::kCredit;
@@ -68,6 +67,13 @@ void Timesheet::review(Launch& launch) {
 }
 
 bool Timesheet::take(const Sample& sample) {
+  const bool was_held = std::exchange(is_held_, host_.pace.is_held());
+  if (is_held_ && !was_held) {
+    host_.pace.on_next_release([sheet = weak_from_this()] {
+      if (const auto alive = sheet.lock(); alive && alive->is_held_)
+        alive->host_.sampler.catch_up();
+    });
+  }
   if (is_save_) {
     sum_.add(sample);
     return true;
@@ -76,7 +82,7 @@ bool Timesheet::take(const Sample& sample) {
   if (!launch || launch->is_over()) return false;
   const bool is_idle = launch->is_idle();
   const Peers::Call* oldest = launch->peers().oldest_call();
-  const Use idle_use = idle_use_in(*launch, is_idle, oldest);
+  const Use idle_use = was_held ? Use::kTurn : idle_use_in(*launch, is_idle, oldest);
   Sample own = sample;
   const double idle = std::exchange(entry_for(own.seen, Use::kNothing), 0);
   entry_for(own.seen, idle_use) += idle;

@@ -44,6 +44,8 @@ class Timesheet : public std::enable_shared_from_this<Timesheet> {
 
   // From the sampler. Returns whether the worker has work.
   bool take(const Sample& sample);
+  // As at the last sample. It then asks for the next one when the worker is let go.
+  bool is_held() const { return is_held_; }
 
  private:
   history::Part common_part(Time done, const Sample& sum) const;
@@ -54,6 +56,7 @@ class Timesheet : public std::enable_shared_from_this<Timesheet> {
   std::weak_ptr<Launch> launch_;
   bool is_watched_ = false;
   bool is_save_ = false;
+  bool is_held_ = false;
   Sample sum_;
   Sample since_rest_;  // It counts only if more work comes.
   std::optional<Time> done_;
