@@ -42,8 +42,9 @@ bool is_worth_turns(std::uint64_t room) { return room / 2 > 2 * kLeastShareBytes
 
 std::vector<std::uint64_t> memory_shares(std::uint64_t total, std::uint64_t node_bytes,
                                          const std::vector<MemoryUse>& workers) {
+  // A new one of a higher class would otherwise make all others spill until its first look.
   const auto wanted = [&](std::size_t k) {
-    return workers[k].resident == 0 ? total : workers[k].wanted();
+    return workers[k].resident == 0 ? total / 2 : workers[k].wanted();
   };
   std::vector<std::size_t> order(workers.size());
   std::iota(order.begin(), order.end(), 0);

@@ -50,6 +50,15 @@ TEST(MemoryShares, LeaveSeveralNewcomersRoomToOvershoot) {
   EXPECT_NEAR(static_cast<double>(allowances[1] + allowances[2]) / kMiB, 92, 0.01);
 }
 
+TEST(MemoryShares, MakeNobodySpillForAWeightyNewcomerWhileThereIsRoom) {
+  std::vector workers(19,
+                      MemoryUse{.resident = 60 * kMiB, .allowance = 300 * kMiB, .weight = 0.005});
+  workers.emplace_back();
+  const auto allowances = memory_allowances(6000 * kMiB, 100 * kMiB, workers);
+  EXPECT_GE(allowances.front(), 120 * kMiB);
+  EXPECT_GE(allowances.back(), 3000 * kMiB);
+}
+
 TEST(MemoryShares, AreNotHeldBackByAHoarder) {
   MemoryUse hoarder{.allowance = 450 * kMiB};
   for (std::uint64_t look = 0; look < 12; ++look) hoarder.look((900 + look % 2 * 50) * kMiB);
