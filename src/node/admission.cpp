@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <utility>
 
 namespace tarn::node {
@@ -10,6 +11,9 @@ namespace {
 // What a class keeps of the time and the memory of the next higher one that is at work.
 constexpr double kLowerClassPart = 1.0 / 10;
 constexpr double kWeightOfWaiter = 1e-6;
+// A program counts in full if its appetite is at least this part of the largest.
+constexpr double kFullAppetite = 1.0 / 3;
+constexpr double kLeastCount = 1.0 / 16;
 
 using Positions = std::vector<std::size_t>;
 
@@ -30,19 +34,23 @@ Positions in_order_of_turns(const std::vector<Claim>& claims, Positions queue) {
   return queue;
 }
 
-// Those that need no more than an equal part never wait. The others are let in from the head of the
-// queue, and at least two of them, since a program can do with less than it wants.
+// Those that need no more than an equal part never wait, and brief ones are taken to do with that.
+// The others are let in from the head of the queue, and at least two of them, since a program can
+// do with less than it wants.
 Positions fitting(const std::vector<Claim>& claims, const Positions& queue, std::uint64_t room) {
   const std::uint64_t equal_part = room / queue.size();
+  const auto never_waits = [&](std::size_t k) {
+    return claims[k].need <= equal_part || claims[k].is_brief;
+  };
   Positions admitted;
   for (const std::size_t k : queue) {
-    if (claims[k].need > equal_part) continue;
+    if (!never_waits(k)) continue;
     admitted.push_back(k);
-    room -= claims[k].need;
+    room -= std::min(claims[k].need, equal_part);
   }
   const std::uint64_t most = room / 2;
   for (const std::size_t k : queue) {
-    if (claims[k].need <= equal_part) continue;
+    if (never_waits(k)) continue;
     if (std::min(claims[k].need, most) > room) break;
     admitted.push_back(k);
     room -= std::min(claims[k].need, most);
@@ -59,6 +67,30 @@ void set_paces(const std::vector<Claim>& claims, const Positions& admitted, doub
   for (const auto& [user, count] : programs) each_user = std::min(each_user, count);
   for (const std::size_t k : admitted)
     grants[k].weight = grants[k].pace = each_user / programs[claims[k].user];
+}
+
+// A program that takes little of the node, as it is small or waits for other nodes, counts as only
+// a part of one. The time that it would leave unused goes to all.
+void raise_paces(const std::vector<Claim>& claims, const Positions& admitted, double at_once,
+                 std::vector<Grant>& grants) {
+  double full = 0;
+  for (const std::size_t k : admitted)
+    full = std::max(full, claims[k].appetite.value_or(0) * kFullAppetite);
+  std::map<std::string_view, double> counts;
+  std::map<std::string_view, double> programs;
+  for (const std::size_t k : admitted) {
+    const double appetite = claims[k].appetite.value_or(full);
+    counts[claims[k].user] += appetite < full ? std::max(appetite / full, kLeastCount) : 1;
+    ++programs[claims[k].user];
+  }
+  std::multiset<double> rising;
+  for (const auto& [user, count] : counts) rising.insert(count);
+  while (rising.size() > 1 && *rising.begin() * static_cast<double>(rising.size()) < at_once)
+    at_once -= rising.extract(rising.begin()).value();
+  double each_user = at_once / static_cast<double>(rising.size());
+  for (const auto& [user, count] : programs) each_user = std::min(each_user, count);
+  for (const std::size_t k : admitted)
+    grants[k].pace = std::min(each_user / counts[claims[k].user], 1.0);
 }
 
 // Light loads are never paced, but have only their class's part of the memory. Gives what they
@@ -108,6 +140,7 @@ std::vector<Grant> admit(const std::vector<Claim>& claims, std::uint64_t memory_
       room -= std::min(room, claims[k].need);
     }
     set_paces(claims, admitted, above ? part : at_once, grants);
+    if (!above) raise_paces(claims, admitted, at_once, grants);
     above = above.value_or(queue.front());
     part *= kLowerClassPart;
   }

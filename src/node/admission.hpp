@@ -18,6 +18,8 @@ struct Claim {
   std::string_view user;
   Demand demand;
   std::uint64_t need = 0;  // Of memory: what it wants if its load is heavy, or else what it has.
+  std::optional<double> appetite;  // Its processor time in each second that it is not held.
+  bool is_brief = false;           // Its load has not been heavy for long, so it may well end soon.
 };
 
 struct Grant {

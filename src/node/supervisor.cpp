@@ -425,6 +425,7 @@ void Supervisor::tick(std::vector<WorkerHandle> unseen, Duration left) {
     const WorkerHandle worker = std::move(unseen.back());
     unseen.pop_back();
     if (worker->pid == 0 || !is_current(worker)) continue;
+    note_load(*worker, kTick);
     if (worker->is_idle()) {
       watch_idle(worker);
       continue;
@@ -458,7 +459,8 @@ void Supervisor::watch_busy(const WorkerHandle& worker) {
   } else if (os::absolute(worker->scratch) != worker->scratch_as_told) {
     end(worker, no_worker(*worker, "was stopped, as the node's folder has been moved"));
   } else {
-    if (worker->pace > kSlowPace || has_run(*worker)) enforce_limits(worker);
+    const bool may_be_at_work = worker->demand.load == Load::kHeavy || worker->has_interpreters;
+    if ((may_be_at_work && worker->pace > kSlowPace) || has_run(*worker)) enforce_limits(worker);
     free_deleted_files(worker);
   }
 }
@@ -534,7 +536,9 @@ void Supervisor::ask_for_work(std::function<void(bool)> done) {
 
 // Load can delay an answer for any time, but leaves the worker waiting for a core.
 void Supervisor::ping(const WorkerHandle& worker) {
-  worker->held_ticks = os::has_paused_descendant(worker->pid) ? worker->held_ticks + 1 : 0;
+  worker->has_interpreters = family_of(worker->pid).size() > 1;
+  const bool is_held = worker->has_interpreters && os::has_paused_descendant(worker->pid);
+  worker->held_ticks = is_held ? worker->held_ticks + 1 : 0;
   if (!worker->is_pinged) return await_answer(worker);
   worker->idle_ticks = os::is_runnable(worker->pid) ? 0 : worker->idle_ticks + 1;
 }

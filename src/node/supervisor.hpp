@@ -72,10 +72,16 @@ class Supervisor {
     std::string addresses;
     Activity activity;
     Demand demand;
-    double seconds_at_tick = 0;  // Of processor time: in all,
-    double seconds_in_tick = 0;  // and since the tick before.
-    int busy_ticks = 0;          // In a row.
+    double seconds_at_tick = 0;      // Of processor time: in all,
+    double seconds_in_tick = 0;      // and since the tick before.
+    int busy_ticks = 0;              // In a row.
+    double seconds_while_heavy = 0;  // Since its load was last light.
     int times_lowered = 0;
+    // Fading sums of its processor time, and of the time that it was not held.
+    double recent_seconds = 0;
+    double recent_open_seconds = 0;
+    Duration heavy_for{};  // It shrinks slowly while its load is not heavy.
+    bool has_interpreters = false;
     Standing standing;
     std::uint64_t need = 0;        // As in Claim. It is remembered while it waits.
     double pace = 1;               // As it was last told.
@@ -145,7 +151,9 @@ class Supervisor {
   void give_way(const WorkerHandle& worker);
 
   // These are in supervisor_shares.cpp.
+  void note_load(Worker& worker, Duration tick) const;
   static void review_priority(Worker& worker, Duration tick);
+  std::chrono::seconds turn() const;
   void review_at_once(Duration tick);
   void share_out();
   std::vector<WorkerHandle> idle_workers() const;  // Longest idle first.

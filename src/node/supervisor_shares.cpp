@@ -19,6 +19,11 @@ using Seconds = std::chrono::duration<double>;
 constexpr std::uint64_t kMemoryPerSecondOfTurn = 20'000'000;
 constexpr std::uint64_t kShortestTurnS = 5;
 constexpr std::uint64_t kLongestTurnS = 300;
+constexpr int kTurnPerBriefLoad = 10;
+constexpr int kRestPerBriefLoad = 3;
+constexpr double kKeptOfRecent = 15.0 / 16;  // At each tick.
+// In a crowd, a few small loops take long enough to look like a heavy load.
+constexpr double kSecondsOfHeavyLoad = 0.1;
 constexpr double kWeightOfWait = 4;
 constexpr int kBusyTicksOfHeavyLoad = 4;
 constexpr std::uint64_t kLeastWorthPreempting = std::uint64_t{16} << 20;
@@ -61,14 +66,33 @@ void Supervisor::end_idle_beyond(std::uint64_t bytes) {
   }
 }
 
-// It is done twice, for the threads that were starting the first time.
-void Supervisor::review_priority(Worker& worker, Duration tick) {
+std::chrono::seconds Supervisor::turn() const {
+  return std::chrono::seconds(
+      std::clamp(options_.memory_bytes / kMemoryPerSecondOfTurn, kShortestTurnS, kLongestTurnS));
+}
+
+void Supervisor::note_load(Worker& worker, Duration tick) const {
+  const bool is_heavy = worker.demand.load == Load::kHeavy;
+  worker.heavy_for =
+      std::clamp<Duration>(worker.heavy_for + (is_heavy ? tick : -tick / kRestPerBriefLoad), {},
+                           2 * Duration(turn()) / kTurnPerBriefLoad);
+  if (worker.is_idle()) return;
   const double seconds = os::processor_seconds(worker.pid);
   worker.seconds_in_tick = seconds - std::exchange(worker.seconds_at_tick, seconds);
+  worker.seconds_while_heavy = is_heavy ? worker.seconds_while_heavy + worker.seconds_in_tick : 0;
+  if (worker.pace <= 0) return;
+  worker.recent_seconds = worker.recent_seconds * kKeptOfRecent + worker.seconds_in_tick;
+  worker.recent_open_seconds =
+      worker.recent_open_seconds * kKeptOfRecent + worker.pace * Seconds(tick).count();
+}
+
+// It is done twice, for the threads that were starting the first time.
+void Supervisor::review_priority(Worker& worker, Duration tick) {
   worker.busy_ticks =
       worker.seconds_in_tick > Seconds(tick).count() / 3 ? worker.busy_ticks + 1 : 0;
-  const bool is_heavy =
-      worker.demand.load == Load::kHeavy || worker.busy_ticks >= kBusyTicksOfHeavyLoad;
+  const bool is_heavy = worker.seconds_while_heavy >= kSecondsOfHeavyLoad ||
+                        (worker.has_interpreters && worker.demand.load == Load::kHeavy) ||
+                        worker.busy_ticks >= kBusyTicksOfHeavyLoad;
   if (worker.times_lowered != 1 && (worker.times_lowered != 0 || !is_heavy)) return;
   ++worker.times_lowered;
   make_nicer(worker.pid, niceness_of(worker.demand.program_class));
@@ -108,7 +132,15 @@ void Supervisor::share_out() {
     worker->need = worker->demand.load == Load::kHeavy
                        ? std::max(use.wanted(), worker->need - fading)
                        : use.resident;
-    claims.push_back({worker->program, worker->owner.user, worker->demand, worker->need});
+    Claim& claim = claims.emplace_back(
+        Claim{.program = worker->program,
+              .user = worker->owner.user,
+              .demand = worker->demand,
+              .need = worker->need,
+              .is_brief = worker->heavy_for < Duration(turn()) / kTurnPerBriefLoad});
+    // Interpreters' processor time is not the worker's.
+    if (worker->recent_open_seconds > 0 && !worker->has_interpreters)
+      claim.appetite = worker->recent_seconds / worker->recent_open_seconds;
     wanted += use.wanted();
   }
   if (room != 0)
@@ -121,7 +153,7 @@ void Supervisor::share_out() {
   const std::vector<std::uint64_t> allowances =
       room == 0 ? std::vector<std::uint64_t>(workers.size())
                 : memory_allowances(options_.memory_bytes, own_memory_, uses);
-  // Until then a new worker is taken to want everything.
+  // Until then a new worker is taken to want half.
   const bool are_all_measured =
       std::ranges::none_of(uses, [](const MemoryUse& use) { return use.resident == 0; });
   for (std::size_t k = 0; k < workers.size(); ++k) {
@@ -145,10 +177,7 @@ void Supervisor::share_out() {
 Standing Supervisor::standing_of(const Grant& grant,
                                  const std::vector<WorkerHandle>& workers) const {
   Standing standing{.awaits_memory = grant.pace == 0};
-  if (grant.is_awaited) {
-    standing.turn_s =
-        std::clamp(options_.memory_bytes / kMemoryPerSecondOfTurn, kShortestTurnS, kLongestTurnS);
-  }
+  if (grant.is_awaited) standing.turn_s = turn().count();
   if (!grant.behind) return standing;
   const Worker& other = *workers[*grant.behind];
   const std::string name = fmt::format("{} ({}, {})", other.label,

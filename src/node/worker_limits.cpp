@@ -26,16 +26,6 @@ constexpr std::uint64_t kHarmlessFiles = 100;
 constexpr std::uint64_t kSpareThreads = 256;
 constexpr std::uint64_t kBytesPerStatBlock = 512;
 
-// The worker, and then its interpreters and their keepers.
-std::vector<pid_t> family_of(pid_t worker) {
-  std::vector<pid_t> family{worker};
-  for (std::size_t k = 0; k < family.size(); ++k) {
-    std::ifstream children(fmt::format("/proc/{0}/task/{0}/children", family[k]));
-    for (pid_t child = 0; children >> child;) family.push_back(child);
-  }
-  return family;
-}
-
 // Several of them may have the same shared or swapped pages, so whichever has most counts.
 void read_status(const std::vector<pid_t>& family, WorkerUse& use) {
   std::uint64_t most_shared = 0;
@@ -85,6 +75,15 @@ void count_files(const std::vector<pid_t>& family, const os::Path& scratch, Work
 }
 
 }  // namespace
+
+std::vector<pid_t> family_of(pid_t worker) {
+  std::vector<pid_t> family{worker};
+  for (std::size_t k = 0; k < family.size(); ++k) {
+    std::ifstream children(fmt::format("/proc/{0}/task/{0}/children", family[k]));
+    for (pid_t child = 0; children >> child;) family.push_back(child);
+  }
+  return family;
+}
 
 WorkerUse measure_worker(pid_t worker, const os::Path& scratch) {
   WorkerUse use;

@@ -4,6 +4,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "node/worker_launcher.hpp"
 
@@ -18,6 +19,9 @@ struct WorkerUse {
   std::uint64_t free_bytes = 0;
   std::optional<std::uint64_t> free_files;  // Nothing if it has no such limit.
 };
+
+// The worker, and then its interpreters and their keepers.
+std::vector<pid_t> family_of(pid_t worker);
 
 // All zeros for what can't be read. It may wait for the disk.
 WorkerUse measure_worker(pid_t worker, const os::Path& scratch);

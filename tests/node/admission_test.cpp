@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <map>
+#include <numeric>
 #include <random>
 
 namespace tarn::node {
@@ -9,6 +11,7 @@ namespace {
 
 using enum ProgramClass;
 using ::testing::DoubleEq;
+using ::testing::Each;
 using ::testing::ElementsAre;
 
 Claim heavy(std::string_view user, ProgramClass program_class, std::uint64_t ticket = 0,
@@ -37,6 +40,58 @@ TEST(Admission, GoesByClassAndLeavesEachAPart) {
 TEST(Admission, GivesUsersEqualTimeHoweverManyProgramsTheyRun) {
   EXPECT_THAT(paces({heavy("ann", kNormal), heavy("ann", kNormal), heavy("bob", kNormal)}),
               ElementsAre(0.5, 0.5, 1));
+}
+
+Claim with_appetite(double appetite, Claim claim) {
+  claim.appetite = appetite;
+  return claim;
+}
+
+TEST(Admission, HoldsNobodyBackForProgramsThatTakeLittle) {
+  for (const bool is_one_user : {false, true}) {
+    std::vector claims{with_appetite(1.5, heavy("", kNormal))};
+    for (const char* user : {"a", "b", "c", "d", "e"})
+      claims.push_back(with_appetite(0.05, heavy(is_one_user ? "" : user, kNormal)));
+    EXPECT_THAT(paces(claims), Each(1));
+    claims.push_back(with_appetite(1, heavy("", kReserved)));
+    const std::vector<double> all = paces(claims);
+    EXPECT_NEAR(std::accumulate(all.begin(), all.end(), 0.0), 1.1, 1e-9);
+  }
+}
+
+TEST(Admission, GivesNobodyLessTimeForOthersAppetitesAndKeepsUsersEqual) {
+  constexpr std::array kUsers{"ann", "bob", "carol", "dan", "eve", "fay"};
+  for (unsigned seed = 0; seed < 500; ++seed) {
+    std::mt19937 random(seed);
+    std::vector<Claim> claims;
+    for (std::size_t count = 1 + random() % 20; claims.size() < count;)
+      claims.push_back(heavy(kUsers[random() % kUsers.size()], kNormal, claims.size()));
+    const std::vector<double> plain = paces(claims);
+    for (Claim& claim : claims) claim.appetite = random() % 2 == 0 ? 1 : 0.001 * (random() % 1000);
+    claims.front().appetite = 1;
+    const std::vector<double> weighed = paces(claims);
+    std::map<std::string_view, double> taken;
+    double all_taken = 0;
+    for (std::size_t k = 0; k < claims.size(); ++k) {
+      ASSERT_GE(weighed[k], plain[k] - 1e-9) << "seed " << seed;
+      const double count = std::clamp(3 * claims[k].appetite.value_or(1), 1.0 / 16, 1.0);
+      taken[claims[k].user] += weighed[k] * count;
+      all_taken += weighed[k] * count;
+    }
+    ASSERT_LE(all_taken, kFewestAtOnce + 1e-9) << "seed " << seed;
+    for (std::size_t k = 0; k < claims.size(); ++k) {
+      for (const auto& [user, time] : taken)
+        ASSERT_TRUE(weighed[k] == 1 || time <= taken[claims[k].user] + 1e-9) << "seed " << seed;
+    }
+  }
+}
+
+TEST(Admission, LetsABriefLoadPassTheQueueForMemoryAndTakesNobodysTurn) {
+  std::vector claims{heavy("a", kNormal, 1, 900), heavy("b", kNormal, 2, 900),
+                     heavy("c", kNormal, 3, 900), heavy("d", kNormal, 4, 900)};
+  EXPECT_THAT(paces(claims, 1000), ElementsAre(1, 1, 0, 0));
+  claims.back().is_brief = true;
+  EXPECT_THAT(paces(claims, 1000), ElementsAre(1, 1, 0, 1));
 }
 
 TEST(Admission, QueuesForMemoryByTicketButNotForALittle) {

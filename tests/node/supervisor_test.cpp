@@ -39,10 +39,24 @@ TEST_F(SupervisorTest, MakesAWorkerNicerThanItsNodeAndMoreSoUnderAHeavyLoad) {
   const int own = ::getpriority(PRIO_PROCESS, cluster_.pid(0));
   EXPECT_GE(std::stoi(program_.probe("niceness")), std::min(own + 2, 19));
   const pid_t worker = program_.worker_pid();
+  // Too little for the node to find it busy by itself.
   EXPECT_TRUE(eventually([&] {
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
     return program_.call(KeepWorker{program_.id(), {}, {.load = Load::kHeavy}}).ok() &&
+           program_.call(Probe{"compute", "0.01"}, program_.id()).ok() &&
            ::getpriority(PRIO_PROCESS, worker) == std::min(own + 10, 19);
   }));
+}
+
+// It could not be undone when the crowd has gone.
+TEST_F(SupervisorTest, LeavesAWorkersPriorityIfItsLoadOnlyLooksHeavy) {
+  ASSERT_EQ(program_.start().message, "");
+  const std::string niceness = program_.probe("niceness");
+  for (int count = 0; count < 10; ++count) {
+    ASSERT_TRUE(program_.call(KeepWorker{program_.id(), {}, {.load = Load::kHeavy}}).ok());
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  }
+  EXPECT_EQ(program_.probe("niceness"), niceness);
 }
 
 TEST_F(SupervisorTest, LowersAClassThatWasNotGranted) {

@@ -15,6 +15,7 @@
 #include <thread>
 
 #include "base/os/file.hpp"
+#include "base/os/process.hpp"
 #include "net/sockets.hpp"
 #include "node/probe.hpp"
 #include "node/worker_protocol.hpp"
@@ -94,6 +95,12 @@ std::string list_variables(Text) {
   return names;
 }
 
+std::string compute(Text seconds) {
+  const double until = os::processor_seconds(::getpid()) + std::stod(seconds);
+  while (os::processor_seconds(::getpid()) < until) continue;
+  return "yes";
+}
+
 std::string die(Text last_words) {
   fmt::print(stderr, "{}\n", last_words);
   std::abort();
@@ -124,6 +131,7 @@ std::string perform(const Probe& probe, const WorkerSetup& setup) {
       {"share", share_mebibytes},
       {"hold-threads", hold_threads},
       {"large-file", keep_a_large_file},
+      {"compute", compute},
       {"variables", list_variables},
       {"die", die}};
   return actions.at(probe.action)(probe.argument);
