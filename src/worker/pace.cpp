@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <memory>
 #include <utility>
 
 namespace tarn::worker {
@@ -11,12 +12,13 @@ namespace {
 constexpr Duration kPaceSlot = std::chrono::milliseconds(100);
 constexpr int kMostSlotsAhead = 20;
 
-// In processor time. A loop's must do for a new worker's first, which meets many page faults.
-constexpr Duration kLeewayOfLoop = std::chrono::milliseconds(20);
+constexpr Duration kLongestPutOff = std::chrono::seconds(2);
+
+// In processor time.
 constexpr Duration kMostLeeway = std::chrono::milliseconds(50);
 constexpr Duration kLeewayWorthWaking = std::chrono::milliseconds(1);
 // A long piece overdraws it, and must not hold the next small loops up for long.
-constexpr Duration kMostOverdrawn = kLeewayOfLoop;
+constexpr Duration kMostOverdrawn = Leeway::kOfLoop;
 constexpr int kTimePerLeeway = 200;
 
 }  // namespace
@@ -28,7 +30,7 @@ bool is_open_slot(ProgramId program, std::uint64_t slot, double pace) {
 
 bool Leeway::allows(Duration had, Time now) {
   left_ = std::min(left_ + (now - std::exchange(refilled_at_, now)) / kTimePerLeeway, kMostLeeway);
-  if (had >= kLeewayOfLoop) return false;
+  if (had >= kOfLoop) return false;
   is_awaited_ = left_ <= Duration{};
   return !is_awaited_;
 }
@@ -43,6 +45,17 @@ std::optional<Duration> Leeway::take_wait() {
 void Pace::set(double pace) {
   pace_ = pace;
   review();
+}
+
+void Pace::after(Duration delay, Duration age, Task task) {
+  loop_.after(delay, [this, age = age + delay, task = std::move(task)]() mutable {
+    if (!is_held()) return task();
+    const auto once = [pending = std::make_shared<Task>(std::move(task))] {
+      if (*pending) std::exchange(*pending, nullptr)();
+    };
+    on_next_release(once);
+    loop_.after(std::min(age, kLongestPutOff), once);
+  });
 }
 
 void Pace::review() {

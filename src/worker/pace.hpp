@@ -21,6 +21,9 @@ bool is_open_slot(ProgramId program, std::uint64_t slot, double pace);
 // enough to make their program's load look heavy, and to wait for a slot each would keep it so.
 class Leeway {
  public:
+  // In processor time. It must do for a new worker's first loop, which meets many page faults.
+  static constexpr Duration kOfLoop = std::chrono::milliseconds(20);
+
   // Whether a loop may go on that has had this much of it so far.
   bool allows(Duration had, Time now);
   void spend(Duration time);
@@ -45,6 +48,9 @@ class Pace {
   bool is_held() const { return is_held_.load(std::memory_order_relaxed); }
   // Calls `task` once, when it is next let go.
   void on_next_release(Task task) { waiting_.push_back(std::move(task)); }
+  // A timer for looking at work, which has no news while it is held. If it is held when `delay` is
+  // over, `task` is put off until its release, but for no longer than `age`, or two seconds.
+  void after(Duration delay, Duration age, Task task);
 
  private:
   void review();

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "net/event_loop.hpp"
+
 namespace tarn::worker {
 namespace {
 
@@ -20,6 +22,22 @@ TEST(Pace, OpensItsPartOfTheSlotsWithNoLongGap) {
     }
     EXPECT_NEAR(open / kSlots, pace, pace / 50);
   }
+}
+
+TEST(Pace, PutsATimerOffWhileItIsHeldButNotForEver) {
+  using namespace std::chrono_literals;
+  net::EventLoop loop;
+  Pace pace(loop, ProgramId{1}, [](bool) {});
+  std::string order;
+  pace.set(0);
+  pace.after(1ms, 1h, [&] { order += "old "; });
+  pace.after(1ms, 10ms, [&] {
+    order += "young ";
+    pace.set(1);
+    pace.after(1ms, 1h, [&] { order += "free"; });
+  });
+  while (!order.ends_with("free")) loop.run_one();
+  EXPECT_EQ(order, "young old free");
 }
 
 TEST(Leeway, IsForSmallLoopsAndLittleOfTheTime) {

@@ -16,6 +16,8 @@ namespace {
 
 using Convoy = std::span<const std::shared_ptr<ThreadScheduler>>;
 
+constexpr double kUntimedNs = 2e6;  // So that the quickest loops make no system call for it.
+
 // How many of the first share a turn.
 std::size_t convoy_size(Convoy parts) {
   const LaunchRef first = parts.front()->launch().ref();
@@ -49,15 +51,20 @@ bool advance_convoy(Convoy convoy, bool must_wait) {
   });
 }
 
-bool advance_while_held(Convoy convoy, Leeway& leeway) {
+// A loop's time counts against it even while it is not held, as leeway is only for small ones.
+bool advance_at_pace(Convoy convoy, Leeway& leeway) {
   ThreadScheduler& first = *convoy.front();
-  if (!leeway.allows(first.leeway_had(), first.launch().host().loop.now()))
+  const Host& host = first.launch().host();
+  const bool is_held = host.pace.is_held();
+  if (is_held && !leeway.allows(first.leeway_had(), host.loop.now()))
     return advance_convoy(convoy, std::ranges::any_of(convoy, &ThreadScheduler::has_loop_to_run));
+  if (!is_held && (first.leeway_had() >= Leeway::kOfLoop || first.launch().age_ns() < kUntimedNs))
+    return advance_convoy(convoy, false);
   const double before_ns = os::thread_cpu_ns();
   const bool has_worked = advance_convoy(convoy, false);
   const Duration spent(static_cast<Duration::rep>(os::thread_cpu_ns() - before_ns));
-  first.leeway_had() += spent;
-  leeway.spend(spent);
+  for (const auto& member : convoy) member->leeway_had() += spent;
+  if (is_held) leeway.spend(spent);
   return has_worked;
 }
 
@@ -134,8 +141,7 @@ void Executor::work() {
       workspace_.store(launch.ref().workspace, std::memory_order_relaxed);
       const bool must_wait = std::ranges::any_of(convoy, &ThreadScheduler::has_loop_to_run) &&
                              ++loops > launch.pager().affordable_loops();
-      busy |= !must_wait && launch.host().pace.is_held() ? advance_while_held(convoy, leeway)
-                                                         : advance_convoy(convoy, must_wait);
+      busy |= must_wait ? advance_convoy(convoy, true) : advance_at_pace(convoy, leeway);
     }
   }
 }
