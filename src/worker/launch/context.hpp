@@ -19,7 +19,8 @@ class LaunchContext {
   workspace::Workspace& workspace() const { return *workspace_; }
   const workspace::OpenArray& array(Slot slot) const { return *workspace_->array(slot); }
   const StartLaunch& message() const { return message_; }
-  double age_ns() const { return static_cast<double>((host_.loop.now() - arrived_).count()); }
+  Duration age() const { return host_.loop.now() - arrived_; }
+  double age_ns() const { return static_cast<double>(age().count()); }
   LaunchRef ref() const { return message_.ref(); }
   bool runs_bodies() const { return kernel_ != nullptr; }
   const detail::Kernel& kernel() const { return *kernel_; }

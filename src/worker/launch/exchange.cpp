@@ -124,10 +124,11 @@ void Exchange::allow_round() {
   if (launch_.has_added_work()) launch_.add_work();
   const std::uint64_t round = ++rounds_;
   if (!is_spacing_) return;
-  loop.after(between_rounds_, [this, round, launch = launch_.weak_from_this()] {
-    if (const auto alive = launch.lock(); alive && !alive->is_over() && round == rounds_)
-      allow_round();
-  });
+  launch_.host().pace.after(
+      between_rounds_, launch_.age(), [this, round, launch = launch_.weak_from_this()] {
+        if (const auto alive = launch.lock(); alive && !alive->is_over() && round == rounds_)
+          allow_round();
+      });
 }
 
 Status Exchange::make_room() {

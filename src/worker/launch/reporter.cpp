@@ -33,25 +33,22 @@ void Reporter::ask(std::optional<Duration> budget, Done<Outcome> done) {
   const Duration grain = *budget / kGrainsInBudget + Duration(1);
   const Duration late = grain - (asked_at_ + *budget).time_since_epoch() % grain;
   // The first half of a round predicts the second, so that no answer is without a check.
-  unless_answered(*budget / 2 + late, [this, rest = *budget / 2] {
+  loop.after(*budget / 2 + late, unless_answered([this, rest = *budget / 2] {
     measure();
-    answer_after(rest, true);
-  });
+    answer_after(rest);
+  }));
 }
 
 // A worker that is held has no news, and would only be asked again at once.
-void Reporter::answer_after(Duration delay, bool may_put_off) {
-  unless_answered(delay, [this, may_put_off] {
-    const bool puts_off = may_put_off && launch_.host().pace.is_held();
-    puts_off ? answer_after(kBetweenAnswersWhileHeld, false) : answer();
-  });
+void Reporter::answer_after(Duration delay) {
+  launch_.host().pace.after(delay, std::max(launch_.age(), kBetweenAnswersWhileHeld),
+                            unless_answered([this] { answer(); }));
 }
 
-void Reporter::unless_answered(Duration delay, Task task) {
-  launch_.host().loop.after(
-      delay, [this, launch = launch_.weak_from_this(), answers = answers_, task = std::move(task)] {
-        if (const auto alive = launch.lock(); alive && answers == answers_) task();
-      });
+Task Reporter::unless_answered(Task task) {
+  return [this, launch = launch_.weak_from_this(), answers = answers_, task = std::move(task)] {
+    if (const auto alive = launch.lock(); alive && answers == answers_) task();
+  };
 }
 
 void Reporter::review() {

@@ -36,8 +36,8 @@ class Reporter {
     double bytes = 0;
   };
 
-  void answer_after(Duration delay, bool may_put_off);
-  void unless_answered(Duration delay, Task task);
+  void answer_after(Duration delay);
+  Task unless_answered(Task task);
   void answer();
   bool awaits_sweep() const;
   placement::WorkerLoad load(bool is_busy);

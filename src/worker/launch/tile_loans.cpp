@@ -230,9 +230,8 @@ void TileLoans::look() {
 }
 
 void TileLoans::look_again_soon() {
-  const Duration pause = std::clamp(Duration(static_cast<std::int64_t>(launch_.age_ns() / 32)),
-                                    kLeastBetweenLooks, kMostBetweenLooks);
-  launch_.host().loop.after(pause, [this, launch = launch_.weak_from_this()] {
+  const Duration pause = std::clamp(launch_.age() / 32, kLeastBetweenLooks, kMostBetweenLooks);
+  launch_.host().pace.after(pause, launch_.age() / 4, [this, launch = launch_.weak_from_this()] {
     if (const auto alive = launch.lock()) look();
   });
 }
