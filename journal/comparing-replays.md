@@ -54,8 +54,8 @@ These were weighed by reading, and not built.
 ## What it can't see
 
 - A loop in the third row whose result rests only on writes to parts of blocks that it never read. Another program may
-  change the rest of those blocks, so their hash proves nothing. Merging the replay's result would run the user's operator
-  while the runner is locked, and perhaps on a thread that is saving. (`loops/replay_differs_under_an_own_operator`, expected to fail)
+  change the rest of those blocks, so their hash proves nothing. Its result is compared instead, [also under the user's operator](bugs/replay-differed-under-an-own-operator.md),
+  but only if it has read or wholly overwritten no block at all of some array that it writes.
 - With clang, a struct with floating-point members or padding is never compared by its bits.
 - By reading, two replays also agree if the loop runs in lots, which the second takes over from the first.
 - Printed text is not compared. The manual already says that a body may run more than once.

@@ -17,7 +17,9 @@ struct Partial {
   std::uint64_t first_chunk = 0;
   std::uint64_t chunks = 1;
   std::vector<std::byte> bytes;
-  TARN_FIELDS(first_chunk, chunks, bytes)
+  // If ordered, the sum of its chunks' hashes, by which two runs are compared without the operator.
+  std::optional<std::uint64_t> leaves;
+  TARN_FIELDS(first_chunk, chunks, bytes, leaves)
 };
 
 struct Outcome : ArrayEffects, ProcessEffects {

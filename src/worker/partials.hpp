@@ -19,14 +19,17 @@ class Partials {
 
   void add(Partial partial);
   std::vector<Partial> take();
-  // Once all have been added. Empty if there were none.
-  std::vector<std::byte> total();
+  // Once all have been added. It has no bytes if there were none.
+  Partial total();
 
  private:
   const detail::Kernel& kernel_;
   const void* state_;
   std::map<std::uint64_t, Partial> held_;  // By first chunk.
 };
+
+// Of the answer that this partial result gives. It runs none of the user's code.
+std::uint64_t hash_of_answer(const detail::Kernel& kernel, const Partial& partial);
 
 enum class Merge : std::uint8_t { kAsFarAsPossible, kToOne };
 

@@ -86,7 +86,7 @@ loops::Operation loop_over(const catalog::LayoutSpec& layout, const detail::Kern
   loops::Operation operation{loops::Operation::Loop{layout}, job_for(kernel, std::move(packed))};
   operation.repeats_itself = is_repeatable;
   operation.has_result = kernel.merge != nullptr;
-  if (kernel.add_answer != nullptr && !kernel.ordered) operation.answering = &kernel;
+  if (kernel.add_answer != nullptr) operation.answering = &kernel;
   // This comes before the save, because the user's operator may throw.
   if (kernel.merge != nullptr)
     operation.conclude = [&kernel, state = operation.job.packed](worker::Outcome& outcome) {

@@ -150,7 +150,7 @@ void LocalLoop::run_chunks(const Buffer& packed) {
     is_in_operator_ = false;
   }
   is_in_operator_ = true;
-  if (kernel_.merge != nullptr) outcome_.partials = {{.bytes = partials.total()}};
+  if (kernel_.merge != nullptr) outcome_.partials = {partials.total()};
 }
 
 Index LocalLoop::iteration() const {

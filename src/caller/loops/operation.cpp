@@ -1,9 +1,6 @@
 #include "caller/loops/operation.hpp"
 
-#include <xxhash.h>
-
 #include "base/exact/own_arithmetic.hpp"
-#include "tarn/error.hpp"
 #include "worker/partials.hpp"
 #include "worker/protocol/writes.hpp"
 
@@ -27,7 +24,7 @@ bool Operation::has_sure_answer() const {
     return std::ranges::all_of(convoy->loops, [](const Operation& loop) {
       return !loop.has_result || loop.has_sure_answer();
     });
-  return answering != nullptr && !answering->answer_may_be_unset;
+  return answering != nullptr && !answering->answer_may_be_unset && !answering->ordered;
 }
 
 std::optional<std::uint64_t> Operation::hash_answer(const worker::Outcome& outcome) const {
@@ -39,17 +36,17 @@ std::optional<std::uint64_t> Operation::hash_answer(const worker::Outcome& outco
   };
   if (!has_sure_answer() && std::ranges::all_of(outcome.arrays_written, has_digest))
     return std::nullopt;
+  if (answering->ordered) {
+    std::uint64_t leaves = 0;
+    for (const worker::Partial& partial : outcome.partials) leaves += partial.leaves.value_or(0);
+    return leaves;
+  }
   const exact::OwnArithmetic own_arithmetic;  // The thread may round otherwise by the replay.
   worker::Outcome merged{.partials = outcome.partials};
   if (merged.partials.size() > 1)
     worker::merge_partials(*answering, job.packed, worker::Merge::kToOne, merged);
-  std::vector<std::byte> bits;
-  try {
-    if (!merged.partials.empty()) answering->add_answer(merged.partials.front().bytes, bits);
-  } catch (const Error&) {  // As for the least of no values. That is then the answer.
-    return 0;
-  }
-  return XXH3_64bits(bits.data(), bits.size());
+  if (merged.partials.empty()) return 0;
+  return worker::hash_of_answer(*answering, {.bytes = std::move(merged.partials.front().bytes)});
 }
 
 std::size_t Operation::bytes() const {

@@ -62,7 +62,7 @@ struct Operation {
   KeptGlobals kept_globals;                        // In place of the job's, while a step keeps it.
   ambient::UsedFiles files;                        // That its first run used, likewise.
   std::shared_ptr<std::shared_ptr<LotWork>> lots;  // A loop's, which all copies of it share.
-  // Set if a replay can work out its result again, which takes none of the user's code.
+  // Set if a replay's result can be compared, which takes none of the user's code.
   const detail::Kernel* answering = nullptr;
   std::optional<std::uint64_t> answer;  // A hash of that which its first run gave.
   bool has_result = false;              // For a loop. A call's shows in its outcome.

@@ -196,7 +196,7 @@ void BodyFibers::run_fold() {
   const auto& [lattice, begin, count, listed] = piece.piece.iterations;
   if (launch_.is_serial() && begin + count == lattice.size() &&
       !segments::divide(launch_.message()))
-    thread_.partials().add({.bytes = thread_.partials().total()});
+    thread_.partials().add(thread_.partials().total());
 }
 
 void BodyFibers::run_tile() {
