@@ -6,5 +6,5 @@
 - **Fix:** a newcomer fetches from all holders as the move begins, and again at its end.
 - **Test:** `operate/run_history_is_lost_when_nodes_are_drained_together`.
 - **Cost:** records are fetched twice, from up to five nodes.
-- **Still open:** the move doesn't wait for the records. On a busy machine, a drain of 2 s passed on all of 150 runs, but only about 125 of 2,500, so the newest now go first. The rest stay in the old nodes' folders.
-  The cure is for a replica not to count as moved until its node has them. (`operate/drain_outruns_the_history_of_runs`)
+- **Left then:** the move didn't wait for the records. On a busy machine, a drain of 2 s passed on all of 150 runs, but only about 125 of 2,500, so the newest now go first. The rest stayed in the old nodes' folders.
+  [It now waits](drain-outran-the-history.md).

@@ -3,7 +3,6 @@
 #include <unistd.h>
 
 #include <cmath>
-#include <set>
 
 namespace tarn::node {
 namespace {
@@ -11,6 +10,7 @@ namespace {
 constexpr std::size_t kMostTurns = 256;
 constexpr int kTriesToList = 20;
 constexpr Duration kBetweenTries = std::chrono::seconds(3);
+constexpr Duration kLongestWaitForRecord = std::chrono::seconds(30);
 constexpr Duration kBetweenSignsOfLife = std::chrono::milliseconds(500);
 
 bool is_reasonable(const history::KeepRun& message) {
@@ -66,7 +66,7 @@ void HistoryService::keep(const net::Caller& caller, history::KeepRun message, c
 }
 
 // A move may replace all the nodes at once, and the old ones leave soon after. So a newcomer asks
-// as the move begins, and again at its end, for the runs that came meanwhile.
+// as the move begins, which waits for that, and again at its end, for the runs that came meanwhile.
 void HistoryService::follow(NodeId self, const std::vector<NodeId>& catalog,
                             std::vector<NodeId> holders) {
   const bool keeps_runs = std::ranges::count(catalog, self) > 0;
@@ -75,18 +75,27 @@ void HistoryService::follow(NodeId self, const std::vector<NodeId>& catalog,
   std::set<NodeId> peers(holders.begin(), holders.end());
   peers.insert(holders_.begin(), holders_.end());
   holders_ = std::move(holders);
-  if (!std::exchange(lacks_runs_, !keeps_runs) || !(keeps_runs || is_newcomer)) return;
+  const bool lacked_runs = std::exchange(lacks_runs_, !keeps_runs);
+  if (keeps_runs ? !lacked_runs : !is_newcomer) return;
   for (const NodeId peer : peers)
     if (peer != self) fetch_from(peer, kTriesToList);
+}
+
+bool HistoryService::is_fetching(const std::set<NodeId>& peers) const {
+  return std::ranges::any_of(asked_, [&](const auto& asked) {
+    return peers.contains(asked.first) && loop_.now() < asked.second + kLongestWaitForRecord;
+  });
 }
 
 void HistoryService::fetch_from(NodeId peer, int tries_left) {
   using Runs = history::ListRuns::Reply;
   const history::ListRuns all{.most = UINT64_MAX};
+  if (tries_left == kTriesToList) asked_[peer] = loop_.now();
   net::call(transport_, {peer}, all, {}, [=, this](Result<Runs> theirs) {
     // The newest come first, as the peer may leave at any time.
     if (theirs.ok())
       return fetch_next(peer, std::make_shared<Runs>(theirs->rbegin(), theirs->rend()));
+    if (theirs.code() == Code::kUnreachable) asked_.erase(peer);
     if (tries_left > 0) loop_.after(kBetweenTries, [=, this] { fetch_from(peer, tries_left - 1); });
   });
 }
@@ -94,12 +103,14 @@ void HistoryService::fetch_from(NodeId peer, int tries_left) {
 // The archive keeps the later of two versions. A record that this peer can't give, another may.
 void HistoryService::fetch_next(NodeId peer,
                                 const std::shared_ptr<std::vector<history::KeptRun>>& wanted) {
-  if (wanted->empty()) return;
+  if (wanted->empty()) return void(asked_.erase(peer));
+  asked_[peer] = loop_.now();
   const history::GetRun request{wanted->back().user, wanted->back().summary.id};
   wanted->pop_back();
   net::call(transport_, {peer}, request, {}, [=, this](const Result<history::KeptRun>& run) {
     if (run.ok()) return store(*run, [=, this](const auto&) { fetch_next(peer, wanted); });
-    if (run.code() != Code::kUnreachable) fetch_next(peer, wanted);
+    run.code() == Code::kUnreachable ? fetch_from(peer, kTriesToList - 1)
+                                     : fetch_next(peer, wanted);
   });
 }
 

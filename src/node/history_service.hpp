@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "node/run_archive.hpp"
 
@@ -16,6 +17,8 @@ class HistoryService {
   // Fetches the records of the catalog's other holders, if this node is to become one of its nodes,
   // has become one or has lost its own. The holders include both ends of a move.
   void follow(NodeId self, const std::vector<NodeId>& catalog, std::vector<NodeId> holders);
+  // From one of these. A peer that is down, or whose disk hangs, doesn't count.
+  bool is_fetching(const std::set<NodeId>& peers) const;
 
  private:
   void fetch_from(NodeId peer, int tries_left);
@@ -32,7 +35,8 @@ class HistoryService {
   net::Transport& transport_;
   Scheduler& loop_;
   bool lacks_runs_;
-  std::vector<NodeId> holders_;  // In the last map.
+  std::vector<NodeId> holders_;   // In the last map.
+  std::map<NodeId, Time> asked_;  // When each peer that has more to give was last asked for it.
   RunArchive archive_;
   std::deque<Task> turns_;
   std::map<std::uint64_t, std::pair<std::string, std::uint64_t>> running_;  // By client.

@@ -262,6 +262,7 @@ class Node {
     settings.catalog.take_disk_below = [this](ProgramClass higher, const auto& uploaders) {
       return supervisor_ && supervisor_->take_disk_below(higher, uploaders);
     };
+    settings.catalog.fetches_runs = std::bind_front(&HistoryService::is_fetching, &*history_);
     settings.catalog.on_map = [this](const catalog::ClusterMap& map) { follow(map); };
     const config::Order order(options_.cluster_file, cluster_.id);
     settings.use_order = [order](auto founding) { return order.use_for(number(founding)).ok(); };

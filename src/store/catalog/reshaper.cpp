@@ -181,6 +181,8 @@ void Reshaper::check_replica(const CheckReplica& request, const Done<>& done) {
   }
   if (request.index == 0) return done(Nothing{});
   const GroupId group = request.group;
+  if (group == kCatalogGroup && request.needs_blobs && options_.fetches_runs(cache_.map().leaving))
+    return done(fault(Code::kBusy, "node {} has records of runs to copy", number(self_)));
   const auto on_count = [this, done](const Result<std::uint64_t>& missing) {
     if (!missing.ok() || *missing == 0) return done(result_of(missing.status()));
     done(fault(Code::kBusy, "node {} has {} blobs to copy", number(self_), *missing));

@@ -44,6 +44,8 @@ struct ServiceOptions {
   std::function<void(GroupId)> on_drop;
   // The groups of which this node has blobs, which a crash can leave behind after on_drop.
   std::function<std::vector<GroupId>()> groups_with_blobs;
+  // Whether the node is still copying the records of runs from one of these.
+  std::function<bool(const std::set<NodeId>&)> fetches_runs = [](const auto&) { return false; };
   // As in blocks::Service.
   std::function<std::map<GroupId, blocks::Estate>()> estates = [] {
     return std::map<GroupId, blocks::Estate>{};

@@ -3,7 +3,6 @@
 A long history does that. Here the one record can't be opened for 8 s, as on a slow disk.
 """
 
-# Open bug: expected to fail.
 
 import fcntl
 import signal

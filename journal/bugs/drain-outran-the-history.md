@@ -1,0 +1,8 @@
+# A drain outran the history of runs
+
+- **Found by:** an independent model tester, in [an earlier fix](run-history-missed-a-move-of-all-nodes.md).
+- **Showed:** after all the catalog's nodes were drained at once, `tarn history` lacked the older runs.
+- **Cause:** the new nodes fetched the records beside the move, which didn't wait for them.
+- **Fix:** a newcomer gets no vote while it is still fetching from a node that is being drained, just as for a group's blobs. A fetch also goes on after a broken connection, or a restart of the newcomer.
+- **Test:** `operate/drain_outruns_the_history_of_runs`.
+- **Cost:** the drain takes as long as the copy. It doesn't wait for a peer that can't be reached, or for over 30 s for one record, so a dying disk can't keep the catalog short of a replica.
