@@ -23,7 +23,7 @@ Only `flood_front` is outside the old range, by 11% in the median. No fix was ti
 - Dask's jobs took 1.07 times as long in a fresh program and 1.03 in a running one, in one run each on a busy machine. An earlier form gave 1.09 and 1.20. Those with a witness
   take 1.2 to 1.4 times as long, and a graph with a global of 50,000 small objects about three times.
 - A resident loop now looks up every pointer that its globals lead to. With a table of 30,000 vectors, a tester's 200 small loops took 1.13 s against 0.16. With 60,000 they stay on
-  the workers, and took 5.3 s against 0.37. That is open, as `limits/global_table_of_rows_makes_small_loops_much_slower`.
+  the workers, and took 5.3 s against 0.37. [Most of that is gone](bugs/global-table-slowed-small-loops.md).
 - `bench users`, backups, named steps, lazy xarray, and steps that look at what an impure body has written.
 
 ## Formats and availability

@@ -18,11 +18,12 @@ class Arena {
   // Equal seeds give equal addresses.
   explicit Arena(std::uint64_t seed);
 
-  // Any thread may call these four at any time.
+  // Any thread may call these five at any time.
   static bool may_hold(Address address) { return address - kLowest < kHighest - kLowest; }
   bool holds(Address address) const { return address - base_ < kBytes; }
   Zone zone_of(Address address) const { return Zone(index_of(address) / kSizes); }
   Range slot_of(Address address) const;
+  std::size_t size_of_slot(Address address) const { return std::size_t{1} << bits_of(address); }
 
   // The block starts as zeros, so that it holds no stale pointers. It is a whole number of words,
   // and a pointer to its end is not one to the next block.

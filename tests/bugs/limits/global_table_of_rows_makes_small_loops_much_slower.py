@@ -1,6 +1,5 @@
-"""Small loops in the program that read a global `vector<vector<double>>` take no time for the rows that they don't read."""
+"""Small loops in the program that read a global `vector<vector<double>>` stay quick however many rows it has."""
 
-# Open bug: expected to fail.
 from rig import Cluster, program, undecided, verdict
 
 built = program(
