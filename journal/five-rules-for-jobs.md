@@ -47,6 +47,8 @@ A program may also be between steps during a restore. So none can save a new ste
 
 ## What can't be told
 
+[A later look](what-a-ledger-cannot-know.md) narrowed the first and the last two of these.
+
 - **An array that is overwritten in place.** Its steps did take effect. An unnamed step or another job that adds to it makes the same calls as a reset, and the manual allows those.
 - **A job that is run again for other arrays.** A skipped step doesn't say what it would write. C++ programs that open their arrays first are now refused if they have none of the job's open.
   One that shares an array with the first run, or opens its arrays within the step as Python does, is still skipped.

@@ -11,5 +11,5 @@
 | `job_that_begins_with_a_check_cannot_resume` | The test of open arrays was also applied to idle steps | It isn't |
 | `run_that_starts_from_an_export_never_runs` | The advice cleared an array that the next run replaces | It also names the source, and the attribute to delete |
 
-**Still refused:** `job_with_a_scratch_array_cannot_resume`. One run removes or replaces the scratch array, and another calls `accept_job`. The catalog can't tell that from somebody's removal of a
+**Refused until [later](job-with-a-remade-scratch-array-was-refused.md):** `job_with_a_scratch_array_cannot_resume`. One run removes or replaces the scratch array, and another calls `accept_job`. The catalog can't tell that from somebody's removal of a
 result that the program then makes anew. With `remove_intermediate`, which the error names, the job resumes (`job_that_releases_its_scratch_array_resumes`).

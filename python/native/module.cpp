@@ -11,6 +11,7 @@
 #include "files/calendar.hpp"
 #include "files/digest.hpp"
 #include "files/labels/reopening.hpp"
+#include "files/labels/steps_note.hpp"
 #include "files/labels/stored.hpp"
 #include "files/meaning.hpp"
 #include "files/merged_attributes.hpp"
@@ -185,7 +186,10 @@ void define_writes(const Scope& type) {
     reads ? reads->set->note_target(self.record) : allow_change();
     const labels::NewElements more = exactly(given);
     Meanings meanings;
-    for (const auto& [name, all] : described) meanings.emplace_back(name, attributes_from(all));
+    bool holds_steps = false;
+    for (const auto& [name, all] : described)
+      holds_steps |=
+          labels::take_steps_note(meanings.emplace_back(name, attributes_from(all)).second);
     const auto stored =
         is_a<Handle>(in) ? std::optional(from_python<Handle>(in).array) : std::nullopt;
     return call(kWrites, [=, known = self, memory = stored ? Memory() : Memory(in, false)] {
@@ -209,7 +213,7 @@ void define_writes(const Scope& type) {
       };
       files::Warnings warnings;
       const auto revise = [&](labels::Field& field) { merge_meanings(field, meanings, warnings); };
-      Handle longer = labels::extend(now, extents.at(0), more, fill, revise);
+      Handle longer = labels::extend(now, extents.at(0), more, fill, revise, holds_steps);
       return std::pair(std::move(longer), warnings.texts());
     });
   });

@@ -17,6 +17,7 @@ from tarn._sources import source_of, unmasked
 
 # How the names begin of attributes that tell how a file stores values.
 STORAGE = ("_", "scale_factor", "add_offset", "missing_value", "valid_")
+STEPS_NOTE = "_TarnNamedSteps"  # See src/files/labels/steps_note.hpp.
 
 
 class Additions(NamedTuple):
@@ -98,7 +99,7 @@ def _plain(attributes: Mapping[str, Any]) -> "_native.Attributes":
     """Only text and numbers can bear on what values mean, and not those that an import drops."""
     plain: dict[str, Any] = {}
     for key, value in attributes.items():
-        if not str(key).isprintable() or str(key).startswith(STORAGE):
+        if not str(key).isprintable() or (str(key).startswith(STORAGE) and key != STEPS_NOTE):
             continue
         items = value if isinstance(value, list | tuple) else [value]
         if isinstance(value, str):

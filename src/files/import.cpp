@@ -128,7 +128,8 @@ Imported append(const files::Series& series, const labels::Labelled& array,
     }
     series.check_whole();
   };
-  const labels::Opened longer = labels::extend_as(array, extents.front(), lengthen, fill);
+  const labels::Opened longer =
+      labels::extend_as(array, extents.front(), lengthen, fill, series.holds_steps());
   return {longer.description(), warnings.texts()};
 }
 

@@ -4,6 +4,7 @@
 #include "caller/library/records.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/library/steps.hpp"
+#include "caller/loops/own_changes.hpp"
 #include "tarn/array.hpp"
 #include "tarn/error.hpp"
 
@@ -37,7 +38,12 @@ bool remove_by(void (store::Client::*removal)(std::string, Done<bool>), const ch
                        program.connection->ask<bool>([&](store::Client& store, auto done) {
                          (store.*removal)(name, std::move(done));
                        }));
-  if (record && is_gone(program, record->id)) program.arrays.forget(record->id);
+  if (!record || !program.arrays.find(record->id))
+    loops::own_changes().note_clearing(name, removed);
+  if (record && is_gone(program, record->id)) {
+    program.arrays.forget(record->id);
+    loops::own_changes().forget(record->id);
+  }
   if (removed) program.note_garbage();
   return removed;
 }

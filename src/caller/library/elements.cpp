@@ -6,6 +6,7 @@
 #include "caller/library/own_locks.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/library/steps.hpp"
+#include "caller/loops/own_changes.hpp"
 #include "caller/loops/sums.hpp"
 #include "caller/resident/hands.hpp"
 #include "tarn/error.hpp"
@@ -82,6 +83,9 @@ Result<Bits> in_store(loops::Program& program, const loops::KnownArray& array,
     library::raise(
         fmt::format("{} of \"{}\"{}", what, array->spec.name, array->layout.text_of(index)),
         before.status());
+  if (step == nullptr)
+    loops::own_changes().note_element(*array, array->layout.position_of(index),
+                                      op.kind == Kind::kWrite);
   return *before;
 }
 

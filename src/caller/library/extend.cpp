@@ -136,6 +136,7 @@ Opened extend(const Record& record, Index count, const detail::Fill& fill,
   Change change{
       record, {record.id, first, first + count, relabelling.changes, relabelling.expected}, redo};
   change.amend.cleared = record.reservation.end;
+  change.amend.foreign.has_steps = relabelling.has_foreign_steps;
   Record longer = longer_by(record, count);
   if (count > 0) longer.reservation = {};
   PrivateHandle handle(running.arrays, longer);

@@ -3,6 +3,7 @@
 #include "caller/library/arrays.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/library/saves.hpp"
+#include "caller/loops/own_changes.hpp"
 
 namespace tarn::library {
 
@@ -21,10 +22,18 @@ void publish(const Publication& publication) {
   }
   for (const Record& old : publication.replaced)
     edit.replacing.lengths[old.id] = old.layout.length();
+  for (const ArrayId old : edit.step.continued)
+    if (loops::own_changes().is_overwritten(old)) edit.step.later.renewed.insert(old);
   checked(kWhat, running.connection->ask([&](store::Client& store, auto done) {
     store.publish(edit, reads, std::move(done));
   }));
-  for (const Record& old : publication.replaced) running.arrays.forget(old.id);
+  for (const Record& old : publication.replaced) {
+    running.arrays.forget(old.id);
+    loops::own_changes().forget(old.id);
+  }
+  if (edit.step.name.empty())
+    for (const auto& [name, had_array] : publication.cleared)
+      loops::own_changes().note_clearing(name, had_array);
   if (!publication.replaced.empty()) running.note_garbage();
 }
 

@@ -14,6 +14,7 @@ struct Publication {
   catalog::Premises premises;
   catalog::NamedStep step;        // If it has a name, it is saved too.
   std::set<std::string> foreign;  // The final names of those that hold an export's named steps.
+  catalog::Cleared cleared;
 };
 
 // All or none. Throws Conflict if an array to be replaced has since lost its name, or grown, or if

@@ -75,7 +75,8 @@ std::string read_bytes(const Record& record);
 struct Relabelling {
   AttributeChanges changes;
   Attributes expected;
-  std::uint64_t pause = 0;  // The token of the caller's Pause, if it has one.
+  std::uint64_t pause = 0;         // The token of the caller's Pause, if it has one.
+  bool has_foreign_steps = false;  // As in catalog::Amend, for an extension.
 };
 
 // Gives an extension's Relabelling again, for the array as an edit of its attributes has left it.

@@ -3,6 +3,7 @@
 #include "caller/library/records.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/library/steps.hpp"
+#include "caller/loops/own_changes.hpp"
 #include "store/client/call_text.hpp"
 #include "store/client/cluster.hpp"
 #include "tarn/array.hpp"
@@ -18,10 +19,11 @@ bool change_job(const char* function, catalog::ChangeJob::Kind kind, const std::
   loops::Program& running = program(function);
   if (open_step() != nullptr) throw Error(fmt::format("{} can't be used inside a step", function));
   finish_saves();
-  const auto changed = running.connection->ask([&](store::Client& store, auto done) {
-    store.change_job({.kind = kind, .subject = job, .terms = {.only_own_changes = true}},
-                     std::move(done));
-  });
+  catalog::ChangeJob change{.kind = kind, .subject = job, .terms = {.only_own_changes = true}};
+  if (kind == catalog::ChangeJob::Kind::kAccept)
+    change.terms.cleared = loops::own_changes().accept(job);
+  const auto changed = running.connection->ask(
+      [&](store::Client& store, auto done) { store.change_job(change, std::move(done)); });
   if (changed.code() == Code::kNotFound) return false;
   check(fmt::format("{} of \"{}\"", function, job), changed.status());
   return true;
@@ -33,7 +35,8 @@ std::optional<catalog::NamedStep> begin_named(loops::Program& program, const std
                                               Language language) {
   if (is_made_up(name)) return catalog::NamedStep{name};  // It is an extension's.
   const std::string what = fmt::format("the step named \"{}\"", name);
-  catalog::AskStep question{name};
+  catalog::AskStep question{
+      .name = name, .reset = loops::own_changes().begin_step_of(catalog::StepName(name).job)};
   if (language == Language::kPython) {
     question.name.insert(0, catalog::kPythonsPrefix);
   } else if (program.arrays.count() <= kMostOpenArraysTold) {
@@ -51,16 +54,19 @@ std::optional<catalog::NamedStep> begin_named(loops::Program& program, const std
 }
 
 void note_uses(loops::Program& program, const std::set<ArrayId>& written,
-               const blocks::BlockSets& read, loops::Slot first_slot, catalog::NamedStep& step) {
+               const worker::ArrayEffects& effects, loops::Slot first_slot,
+               catalog::NamedStep& step) {
   for (const ArrayId array : written) {
     const loops::Arrays::Pointer known = program.arrays.find(array);
     if (known && known->spec.is_transient()) continue;
     step.arrays[array] = program.arrays.opened_as(array);
     step.later.opens_first |= known && known->spec.slot < first_slot;
+    if (loops::own_changes().is_overwritten(array) || (known && loops::renews(effects, *known)))
+      step.later.renewed.insert(array);
   }
   step.is_idle = step.arrays.empty();
   if (!step.is_idle) return;
-  for (const auto& [array, blocks] : read) step.later.read.insert(array);
+  for (const auto& [array, blocks] : effects.read) step.later.read.insert(array);
   for (const auto& [slot, array] : program.arrays.census().live)
     if (!array->spec.is_transient()) step.arrays[array->spec.id] = array->spec.name;
 }

@@ -7,6 +7,7 @@
 
 #include "caller/loops/program.hpp"
 #include "store/catalog/jobs.hpp"
+#include "worker/array_effects.hpp"
 
 namespace tarn::library {
 
@@ -19,6 +20,7 @@ std::optional<catalog::NamedStep> begin_named(loops::Program& program, const std
 
 // Once its closure has run. Handles below `first_slot` are older than the step.
 void note_uses(loops::Program& program, const std::set<ArrayId>& written,
-               const blocks::BlockSets& read, loops::Slot first_slot, catalog::NamedStep& step);
+               const worker::ArrayEffects& effects, loops::Slot first_slot,
+               catalog::NamedStep& step);
 
 }  // namespace tarn::library

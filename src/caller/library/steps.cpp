@@ -134,7 +134,7 @@ Begun run_closure(loops::Program& program, const StepOptions& options, bool over
     check(kStep, open.flush());
     if (named)
       note_uses(program, begun.chain->savepoint(*begun.step).written.arrays_written,
-                begun.step->log.effects().read, first_slot, *named);
+                begun.step->log.effects(), first_slot, *named);
   } catch (const Error& error) {
     // The earlier step's own error says more, such as that its outcome is unknown.
     if (give_up()) finish_saves();

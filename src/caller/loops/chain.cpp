@@ -5,6 +5,7 @@
 #include "caller/history/recorder.hpp"
 #include "caller/loops/commit.hpp"
 #include "caller/loops/digests.hpp"
+#include "caller/loops/own_changes.hpp"
 #include "caller/loops/run_operation.hpp"
 
 namespace tarn::loops {
@@ -288,6 +289,8 @@ Status Chain::save(Step& step) {
     runner_.workspace()->transactions().take(step);  // It has uploaded nothing.
   }
   status.ok() ? runner_.note_saved_step() : runner_.doom_from(step, status);
+  if (status.ok())
+    own_changes().note_saved(program_.arrays, step.log.effects(), !step.name.empty());
   if (step.of_lots) status.ok() ? step.of_lots->note_saved() : step.of_lots->abandon();
   if (const CallId committed = std::exchange(saving_, {}); status.ok() && committed != CallId{})
     footing_.basis().own.push_back(committed);

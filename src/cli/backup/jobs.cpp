@@ -29,12 +29,14 @@ bool is_writable_by(const std::string& user, const catalog::ArrayInfo& array) {
 
 }  // namespace
 
-JobChoice::JobChoice(const backup::Contents& contents) {
+JobChoice::JobChoice(const backup::Contents& contents, std::uint32_t format) {
   std::vector<const catalog::ArrayInfo*> all;
   for (const catalog::ArrayInfo& array : contents.arrays)
     by_name_[array.name] = arrays_[array.id] = all.emplace_back(&array);
   if (contents.jobs.records) {
     saved_ = *contents.jobs.records;
+    if (format == 3)
+      for (auto& [key, ledger] : saved_.jobs) ledger.mark_old_idle_steps();
     return;
   }
   const catalog::Past past{.names = contents.old_names, .noted = with_unrecorded_steps(contents)};

@@ -8,7 +8,7 @@ namespace tarn::cli {
 
 class JobChoice {
  public:
-  explicit JobChoice(const backup::Contents& contents);
+  JobChoice(const backup::Contents& contents, std::uint32_t format);
 
   // Finds the jobs that it names, in the backup or among the `present`, and adds their arrays to
   // it. `taken` are the names that the cluster's arrays have.

@@ -262,7 +262,7 @@ class RestoreRun {
   StoreConnection& store_;
   const backup::Manifest& manifest_;
   Selection selection_;
-  JobChoice jobs_{manifest_.contents};
+  JobChoice jobs_{manifest_.contents, manifest_.format.version};
   Arrays chosen_;
   Arrays pending_;  // One for each of those.
   std::size_t shares_left_out_ = 0;

@@ -161,9 +161,10 @@ Opened commit(const library::Record& record, Index count, const Fill& fill,
 }  // namespace
 
 Opened extend(const Labelled& array, Index count, const NewElements& more, const Fill& fill,
-              const std::function<void(Field&)>& revise) {
+              const std::function<void(Field&)>& revise, bool holds_steps) {
   if (!array.record.attributes.contains(kFieldKey) && more.empty())
-    return commit(array.record, count, fill, {.expected = {{kFieldKey, ""}}});
+    return commit(array.record, count, fill,
+                  {.expected = {{kFieldKey, ""}}, .has_foreign_steps = holds_steps});
   const auto change = [&](Field& field) {
     try {
       lengthen(field, count, more);
@@ -172,11 +173,11 @@ Opened extend(const Labelled& array, Index count, const NewElements& more, const
       fail("cannot extend \"{}\": {}", array.record.name, error.what());
     }
   };
-  return extend_as(array, count, change, fill);
+  return extend_as(array, count, change, fill, holds_steps);
 }
 
 Opened extend_as(const Labelled& array, Index count, const std::function<void(Field&)>& lengthen,
-                 const Fill& fill) {
+                 const Fill& fill, bool holds_steps) {
   library::check_extension(array.record, count);
   const auto change = [&](View& view) {
     if (view.field.variable.extents != array.description().extents)
@@ -202,7 +203,9 @@ Opened extend_as(const Labelled& array, Index count, const std::function<void(Fi
   };
   Opened longer;
   try {
-    longer = commit(array.record, count, fill, library::Relabelling(revision->relabelling()), redo);
+    library::Relabelling relabelling = revision->relabelling();
+    relabelling.has_foreign_steps = holds_steps;
+    longer = commit(array.record, count, fill, relabelling, redo);
   } catch (const OutcomeUnknown&) {
     if (revision) revision->packed().keep();
     throw;

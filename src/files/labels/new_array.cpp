@@ -11,6 +11,7 @@ std::vector<library::Record> NewArrays::replace(const std::vector<std::string>& 
   for (const std::string& name : names) {
     const std::optional<library::Record> old = library::find_record(name);
     reads.note_name(name, old);
+    if (!old || !library::already_open(*old)) cleared_[name] = old.has_value();
     if (!old) continue;
     reads.note_target(*old);
     replaced_.push_back(*old);
@@ -58,6 +59,7 @@ void NewArrays::finish(library::Publication publication) {
     publication.pending_and_final.emplace_back(draft.hidden.text(), draft.name);
   publication.replaced = replaced_;
   publication.foreign = foreign_;
+  publication.cleared = cleared_;
   library::publish(publication);
   for (Draft& draft : drafts_) {
     draft.hidden.give_up();

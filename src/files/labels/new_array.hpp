@@ -44,6 +44,7 @@ class NewArrays {
   std::deque<Draft> drafts_;
   std::vector<library::Record> replaced_;
   std::set<std::string> foreign_;  // As in a Publication.
+  catalog::Cleared cleared_;       // Likewise.
 };
 
 }  // namespace tarn::labels

@@ -160,6 +160,7 @@ void Directory::carry_out(const Amend& amend) {
   ArrayInfo& held = entries_.at(find(amend.array)->name).array;
   const std::string earlier(reference_in(held.attributes));
   replace(held, amended(held, amend));
+  if (amend.foreign.has_steps) ledgers_.note_foreign_steps(held.id);
   if (earlier != reference_in(held.attributes)) release(earlier, held.id);
 }
 

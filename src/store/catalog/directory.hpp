@@ -99,7 +99,7 @@ class Directory {
   Result<AskStep::Reply> ask(const AskStep& question, const std::string& user) const;
   Status save_step(const NamedStep& step, const Origin& origin);
   Status change_job(const ChangeJob& change, const Origin& origin);
-  void make_ledgers_strict() { ledgers_.become_strict(); }
+  void make_ledgers_strict();
   void note_sharing() { ledgers_.note_sharing(); }
   Past past() const;  // Until the ledgers are ready.
   void take_in_old_steps(JobRecords part, bool is_last);

@@ -1,5 +1,7 @@
 #include "store/catalog/jobs.hpp"
 
+#include "base/range_set.hpp"
+
 namespace tarn::catalog {
 
 StepName::StepName(std::string_view name) {
@@ -16,6 +18,21 @@ StepName::StepName(std::string_view name) {
 std::string StepName::step_in_other_language() const {
   return step.starts_with(kPythonsPrefix) ? std::string(without_language(step))
                                           : std::string(kPythonsPrefix) + step;
+}
+
+// No array holds anything of a step that is in no span, so it may be run again.
+void Ledger::mark_old_idle_steps() {
+  if (is_blind || (!has_written && !arrays.empty())) return;
+  RangeSet writers;
+  for (const auto& [name, listed] : arrays)
+    if (listed.first_age <= listed.age) writers.add(listed.first_age, listed.age + 1);
+  for (const auto& [step, age] : steps)
+    if (age > 0 && !writers.contains(age)) later.inputs[step][kAnyOldArray];
+}
+
+bool Ledger::has_old_idle_steps() const {
+  return std::ranges::any_of(later.inputs,
+                             [](const auto& one) { return one.second.contains(kAnyOldArray); });
 }
 
 void JobRecords::add(JobRecords part) {

@@ -35,6 +35,10 @@ struct StepName {
 enum class Program : std::uint64_t { kUnknown, kTheJob, kAnother };
 inline Program program_numbered(std::uint64_t drawn) { return Program{drawn | 4U}; }
 
+// The names that a program has just removed or replaced, without having opened their arrays. Each
+// says whether there was one.
+using Cleared = std::map<std::string, bool>;
+
 // The steps that one job has saved, and the arrays that they wrote.
 struct Ledger {
   // Why its arrays may not hold just its steps. The values are stored.
@@ -53,7 +57,9 @@ struct Ledger {
       ArrayId first{};          // That had the name just before the job first wrote under it.
       Program left_by{};        // Who took the name from the array.
       bool is_vouched = false;  // This job may write it, though it is unaccounted.
-      TARN_FIELDS(first, left_by, is_vouched)
+      bool is_state = false;    // A step has gone on from the values that an earlier one left.
+      bool is_tidied = false;   // A run of the job may have removed it as its scratch array.
+      TARN_FIELDS(first, left_by, is_vouched, is_state, is_tidied)
     } later;
     TARN_FIELDS(array, follows, is_alias, age, first_age, is_needed, later)
 
@@ -68,6 +74,8 @@ struct Ledger {
   // created, which is then `first`.
   static constexpr ArrayId kVacant{UINT64_MAX};
 
+  static constexpr const char* kAnyOldArray = "";
+
   // With the job's age at each. That is 0 for those of earlier releases.
   std::map<std::string, std::uint64_t> steps;
   // Those of earlier releases whose arrays were not in place, with those arrays' names.
@@ -80,7 +88,8 @@ struct Ledger {
   bool is_blind = false;          // Release 0.4.0 saved some step, and kept no list of its results.
   struct Later {
     static constexpr std::uint32_t kSinceFormat = 8;
-    // What each step that wrote nothing read, by name, unless `arrays` had it then.
+    // What each step that wrote nothing read, by name, unless `arrays` had it then. A step of
+    // format 7 has just kAnyOldArray.
     std::map<std::string, std::map<std::string, ArrayId>> inputs;
     std::set<ArrayId> parted;     // They hold steps that a restore has taken back.
     std::uint64_t forgotten = 0;  // So many steps have left, and their ages aren't used again.
@@ -96,6 +105,9 @@ struct Ledger {
 
   // Whether nothing shows which of its user's arrays hold its steps.
   bool may_rest_on_any() const { return is_blind || (is_accepted_bare && has_written); }
+  // For one of format 7, which didn't say which steps wrote nothing, or what those read.
+  void mark_old_idle_steps();
+  bool has_old_idle_steps() const;
 };
 
 using JobKey = std::pair<std::string, std::string>;  // Its user, and its name.
@@ -136,7 +148,9 @@ struct NamedStep {
     static constexpr std::uint32_t kSinceFormat = 8;
     std::set<ArrayId> read;    // If it is idle.
     bool opens_first = false;  // One of those that it wrote was open before it began.
-    TARN_FIELDS(read, opens_first)
+    // Those that it, or its program since the last step, has overwritten whole.
+    std::set<ArrayId> renewed;
+    TARN_FIELDS(read, opens_first, renewed)
   } later;
   TARN_FIELDS(name, begun, arrays, is_idle, continued, later)
 };

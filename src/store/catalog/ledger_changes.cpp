@@ -90,10 +90,12 @@ Status Ledgers::forget(const JobKey& key, bool is_prefix, const Present& present
 }
 
 // A program has made a change only if it both took the name from the job's array, unless the job
-// had finished with it, and gave it to the array that has it now.
+// had finished with it, and gave it to the array that has it now. One that clears the name unseen
+// would have taken it, had an earlier run not been first.
 void Ledgers::accept_arrays(const std::string& user, Ledger& ledger, std::optional<Program> only,
-                            const Present& present) const {
-  const auto covers_leaving = [&](const Listed& listed) {
+                            const Cleared& cleared, const Present& present) const {
+  const auto covers_leaving = [&](const std::string& name, const Listed& listed) {
+    if (cleared.contains(name) && (cleared.at(name) || listed.later.is_tidied)) return true;
     return !only || listed.later.left_by == *only || listed.array == Ledger::kVacant ||
            listed.is_given_up(present.exists(resolved(listed)));
   };
@@ -104,11 +106,14 @@ void Ledgers::accept_arrays(const std::string& user, Ledger& ledger, std::option
   std::set<ArrayId> displaced;
   for (auto& [name, listed] : ledger.arrays) {
     const Holder holder = present.named(user, name);
-    if (!is_replaced(listed, holder, present) || !covers_leaving(listed) || !covers_coming(holder))
+    if (!is_replaced(listed, holder, present) || !covers_leaving(name, listed) ||
+        !covers_coming(holder))
       continue;
     if (listed.later.left_by != Program::kTheJob) displaced.insert(listed.array);
     listed.array = listed.follows ? origin_of(holder.array) : holder.array;
-    listed.later = {.first = listed.later.first};
+    listed.later = {.first = listed.later.first,
+                    .is_state = listed.later.is_state,
+                    .is_tidied = cleared.contains(name)};
   }
   std::erase_if(ledger.arrays, [&](const auto& item) {
     return item.second.is_alias && displaced.contains(item.second.array);
@@ -119,23 +124,28 @@ void Ledgers::accept_arrays(const std::string& user, Ledger& ledger, std::option
     if (present.exists(array)) {
       listed.is_needed |= ledger.has_written && present.named(user, name).array == array;
       listed.later.is_vouched |= is_strict() && !only && unaccounted_.contains(array);
-    } else if (covers_leaving(listed)) {
+    } else if (covers_leaving(name, listed)) {
       listed.is_needed = false;
       if (is_strict() && array != Ledger::kVacant) listed.later.left_by = Program::kTheJob;
     }
     ledger.is_accepted_bare &= !present.exists(array) && !listed.is_needed;
   }
   for (auto& [step, inputs] : ledger.later.inputs) {
-    for (auto& [name, input] : inputs) {
-      const Holder holder = present.named(user, name);
-      if (is_replaced(ledger, name, {input, true}, holder) && covers_coming(holder))
-        input = origin_of(holder.array);
-    }
+    const std::vector<std::string> names = replaced_inputs(user, ledger, inputs, present);
+    const auto is_covered = [&](const auto& name) {
+      return covers_coming(present.named(user, name));
+    };
+    for (const std::string& name : names)
+      if (inputs.contains(name) && is_covered(name))
+        inputs[name] = origin_of(present.named(user, name).array);
+    if (!only || (!names.empty() && std::ranges::all_of(names, is_covered)))
+      inputs.erase(Ledger::kAnyOldArray);
   }
 }
 
 Result<std::set<ArrayId>> Ledgers::accept(const JobKey& key, bool is_prefix,
-                                          std::optional<Program> only, const Present& present) {
+                                          std::optional<Program> only, const Cleared& cleared,
+                                          const Present& present) {
   const std::vector<JobKey> keys = selected(key, is_prefix);
   if (keys.empty()) return no_such_job(key, is_prefix);
   std::set<ArrayId> arrays;
@@ -148,7 +158,7 @@ Result<std::set<ArrayId>> Ledgers::accept(const JobKey& key, bool is_prefix,
       ledger.later.undone.clear();
       ledger.later.opens_first = false;
     }
-    accept_arrays(key.first, ledger, only, present);
+    accept_arrays(key.first, ledger, only, cleared, present);
     for (const auto& [name, listed] : ledger.arrays)
       if (ledger.has_written && present.exists(resolved(listed))) arrays.insert(resolved(listed));
     put(one, std::move(ledger));
@@ -230,6 +240,7 @@ void Ledgers::restore(RestoredJobs restored, const Named& arrays,
     take_back(key, std::move(ledger), arrays, present);
   for (const std::string& user : restored.taken_back.later.forgetters)
     users_[user].has_forgotten = true;
+  note_old_arrays(arrays);
 }
 
 void Ledgers::note_creation(ArrayId array, const std::string& name) {
@@ -266,7 +277,7 @@ void Ledgers::note_rename(ArrayId array, const std::string& from, const std::str
                : older->second.age >= own->second.age && resolved(older->second) != array)
       continue;
     Listed renamed = own->second;
-    renamed.later = {.is_vouched = renamed.later.is_vouched};
+    renamed.later = {.is_vouched = renamed.later.is_vouched, .is_state = renamed.later.is_state};
     renamed.is_alias = is_new || older->second.is_alias;
     if (!is_new) renamed.age = std::max(renamed.age, older->second.age);
     own->second.is_needed = false;
@@ -280,9 +291,11 @@ void Ledgers::note_removal(ArrayId array, const std::string& name, Program by) {
   for (const JobKey& key : listers_of(array)) {
     missing_.erase(key);
     const auto own = jobs_.at(key).arrays.find(name);
-    if (is_strict() && own != jobs_.at(key).arrays.end() && resolved(own->second) == array &&
-        (own->second.is_needed || own->second.later.left_by != Program::kTheJob))
-      own->second.later.left_by = or_another(by);
+    if (!is_strict() || own == jobs_.at(key).arrays.end() || resolved(own->second) != array)
+      continue;
+    Listed::Later& later = own->second.later;
+    if (own->second.is_needed || later.left_by != Program::kTheJob) later.left_by = or_another(by);
+    later.is_tidied |= or_another(by) == jobs_.at(key).later.runner;
   }
   if (!latest_.contains(array)) listers_.erase(array);
   if (const auto origin = origins_.extract(array)) {

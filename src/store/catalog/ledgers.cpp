@@ -103,9 +103,20 @@ void Ledgers::take_in(JobRecords old, bool is_last) {
   for (auto& [key, ledger] : std::exchange(jobs_, {})) put(key, std::move(ledger));
 }
 
-void Ledgers::become_strict() {
+void Ledgers::become_strict(const Named& arrays) {
   if (std::exchange(later_.is_strict, true)) return;
   for (auto& [name, user] : users_) user.tokens.clear();
+  for (auto& [key, ledger] : jobs_) {
+    ledger.mark_old_idle_steps();
+    for (const auto& [step, inputs] : ledger.later.inputs)
+      if (is_ready_) users_[key.first].bytes += input_bytes(step, inputs);
+  }
+  note_old_arrays(arrays);
+}
+
+void Ledgers::note_old_arrays(const Named& arrays) {
+  if (std::ranges::any_of(jobs_, [](const auto& job) { return job.second.has_old_idle_steps(); }))
+    for (const auto& [name, array] : arrays) later_.old_arrays.emplace(name, origin_of(array));
 }
 
 ArrayId Ledgers::resolved(const Listed& listed) const {
@@ -184,6 +195,18 @@ bool Ledgers::is_replaced(const Ledger& ledger, const std::string& name, const L
   return holder.array != ArrayId{} && holder.is_readable && holder.array != resolved(input);
 }
 
+std::vector<std::string> Ledgers::replaced_inputs(const std::string& user, const Ledger& ledger,
+                                                  const Named& inputs,
+                                                  const Present& present) const {
+  const bool is_old = inputs.contains(Ledger::kAnyOldArray);
+  std::vector<std::string> names;
+  for (const auto& [name, array] : is_old ? later_.old_arrays : inputs)
+    if (!(is_old && ledger.arrays.contains(name)) &&
+        is_replaced(ledger, name, {array, true}, present.named(user, name)))
+      names.push_back(name);
+  return names;
+}
+
 Status Ledgers::check_names(const JobKey& key, const Ledger& ledger, const Present& present) const {
   const auto differs = [&](const auto& item) {
     return is_replaced(item.second, present.named(key.first, item.first), present);
@@ -231,15 +254,16 @@ Status Ledgers::check_skip(const JobKey& key, const Ledger& ledger, const StepNa
                            const Present& present) const {
   if (const auto inputs = ledger.later.inputs.find(name.step);
       inputs != ledger.later.inputs.end()) {
-    for (const auto& [input, array] : inputs->second) {
-      if (!is_replaced(ledger, input, {array, true}, present.named(key.first, input))) continue;
+    if (const auto names = replaced_inputs(key.first, ledger, inputs->second, present);
+        !names.empty()) {
       return fault(Code::kInvalid,
-                   "it was saved before, when it read \"{0}\" and wrote nothing, and another array "
+                   "it was saved before, when it {3} \"{0}\" and wrote nothing, and another array "
                    "is now \"{0}\". So it can neither be skipped nor run, and nothing was written. "
                    "To have this one step run again, run `tarn job forget {1}`. To have it "
                    "skipped, run `tarn job accept {2}`, or call accept_job() in the program that "
                    "replaces the array",
-                   input, for_shell(name.given()), for_shell(name.job));
+                   names.front(), for_shell(name.given()), for_shell(name.job),
+                   inputs->second.contains(Ledger::kAnyOldArray) ? "may have read" : "read");
     }
   }
   const auto is_missing = [&](const Listed& listed) {
@@ -280,6 +304,35 @@ Status Ledgers::check_open(const std::string& user, const std::string& step,
                "have it skipped all the same, run `tarn job accept {}`",
                key.second, ledger.arrays.empty() ? "" : ledger.arrays.begin()->first,
                for_shell(key.second));
+}
+
+// A scratch array may be reset, but not one that the steps carry on from, nor all that they wrote.
+Status Ledgers::check_reset(const std::string& user, const std::string& step, const Named& reset,
+                            const Present& present) const {
+  const StepName name(step);
+  const Ledger& ledger = jobs_.at({user, name.job});
+  if (!ledger.has_written || ledger.later.inputs.contains(name.step)) return {};
+  const std::uint64_t age = ledger.steps.at(name.step);
+  const auto is_kept = [&](const auto& item) {
+    return item.second.is_needed && present.exists(resolved(item.second)) &&
+           !reset.contains(item.first);
+  };
+  for (const auto& [array_name, array] : reset) {
+    const auto found = ledger.arrays.find(array_name);
+    if (found == ledger.arrays.end()) continue;
+    const Listed& listed = found->second;
+    if (resolved(listed) != array || age < listed.first_age || age > listed.age ||
+        (!listed.later.is_state && std::ranges::any_of(ledger.arrays, is_kept)))
+      continue;
+    return fault(
+        Code::kInvalid,
+        "it was saved before, and this program has since overwritten all of \"{0}\", which "
+        "held its result. So it can neither be skipped nor run. Set first values within a "
+        "named step, reset the job's other arrays, and run `tarn job forget {1}`. If "
+        "\"{0}\" is only scratch space, have the program call accept_job() first",
+        array_name, for_shell(name.job));
+  }
+  return {};
 }
 
 bool Ledgers::is_vouched(const JobKey& key, const std::string& name, ArrayId array) const {
@@ -421,6 +474,13 @@ void Ledgers::save(const std::string& user, const NamedStep& step, const Uses& u
         listed.later.first =
             origin_of(origins_.contains(array) ? array : uses.before.at(array_name));
       listed.later.is_vouched = unaccounted_.contains(array);
+      const auto earlier = ledger.arrays.find(array_name);
+      if (earlier != ledger.arrays.end() && earlier->second.is_needed) {
+        const ArrayId old = earlier->second.array;
+        listed.later.is_state =
+            earlier->second.later.is_state ||
+            ((old == array || step.continued.contains(old)) && !step.later.renewed.contains(old));
+      }
     }
     list(key, array_name, listed);
     if (const auto checked = checked_.find(key); checked != checked_.end())

@@ -44,7 +44,7 @@ class Ledgers {
   // Entries of format 7 must be replayed as they were first applied, since groups have acted on
   // their outcomes. So the rules that came later, and all that only they record, wait for this.
   bool is_strict() const { return later_.is_strict; }
-  void become_strict();
+  void become_strict(const Named& arrays);
 
   // These are in ledgers.cpp.
 
@@ -54,6 +54,9 @@ class Ledgers {
   // Refuses to skip a step whose program has these arrays open, if they show it to be for others.
   Status check_open(const std::string& user, const std::string& step,
                     const std::set<ArrayId>& open) const;
+  // Likewise, if its program has reset these, and so lost what it wrote.
+  Status check_reset(const std::string& user, const std::string& step, const Named& reset,
+                     const Present& present) const;
   // It must have passed check().
   void save(const std::string& user, const NamedStep& step, const Uses& uses);
   // A step has replaced an array by a formula of it. That counts as a write in place for steps that
@@ -78,7 +81,7 @@ class Ledgers {
   // With `only`, it covers just the changes that this program made. Gives the arrays that those
   // jobs then list.
   Result<std::set<ArrayId>> accept(const JobKey& key, bool is_prefix, std::optional<Program> only,
-                                   const Present& present);
+                                   const Cleared& cleared, const Present& present);
   // The user's jobs no longer need the array that has this name.
   void release(const std::string& user, const std::string& name, ArrayId array);
   // `arrays` have just got their names, and belong to `owners`.
@@ -114,7 +117,8 @@ class Ledgers {
     bool is_strict = false;
     std::map<std::string, Rulings> rulings;  // By user.
     std::set<ArrayId> stepped;               // As in JobRecords.
-    TARN_FIELDS(is_strict, rulings, stepped)
+    Named old_arrays;  // What kAnyOldArray stands for: those that came with the old ledgers.
+    TARN_FIELDS(is_strict, rulings, stepped, old_arrays)
   };
   // What a check of a large job found, so that the next need not look at all its arrays.
   struct Checked {
@@ -131,6 +135,10 @@ class Ledgers {
   bool is_replaced(const Listed& listed, const Holder& holder, const Present& present) const;
   bool is_replaced(const Ledger& ledger, const std::string& name, const Listed& input,
                    const Holder& holder) const;
+  // The names of those that are.
+  std::vector<std::string> replaced_inputs(const std::string& user, const Ledger& ledger,
+                                           const Named& inputs, const Present& present) const;
+  void note_old_arrays(const Named& arrays);
   Status check_names(const JobKey& key, const Ledger& ledger, const Present& present) const;
   Status check_arrays(const JobKey& key, const Ledger& ledger, const Present& present) const;
   Status check_skip(const JobKey& key, const Ledger& ledger, const StepName& name,
@@ -147,7 +155,7 @@ class Ledgers {
 
   std::vector<JobKey> selected(const JobKey& key, bool is_prefix) const;
   void accept_arrays(const std::string& user, Ledger& ledger, std::optional<Program> only,
-                     const Present& present) const;
+                     const Cleared& cleared, const Present& present) const;
   void take_back(const JobKey& key, Ledger ledger, const Named& arrays, const Present& present);
   // All that may take an array back comes here. `is_hit` is asked of what each job lists.
   using IsHit = std::function<bool(const JobKey&, const std::string& name, const Listed&)>;

@@ -47,6 +47,8 @@ Result<AskStep::Reply> Directory::ask(const AskStep& question, const std::string
   Status status = ledgers_.check(user, step, {}, present());
   const bool is_saved = status.code == Code::kExists;
   if (is_saved) status = ledgers_.check_open(user, question.name, question.open);
+  if (is_saved && status.ok())
+    status = ledgers_.check_reset(user, question.name, with_names(question.reset, user), present());
   if (!status.ok()) return status;
   return AskStep::Reply{is_saved, step.begun};
 }
@@ -149,7 +151,7 @@ Status Directory::change_job(const ChangeJob& change, const Origin& origin) {
     return {};
   }
   const auto only = change.terms.only_own_changes ? std::optional(origin.program) : std::nullopt;
-  const auto arrays = ledgers_.accept(key, change.is_prefix, only, present());
+  const auto arrays = ledgers_.accept(key, change.is_prefix, only, change.terms.cleared, present());
   if (!arrays.ok() || ledgers_.is_strict()) return arrays.status();
   for (const ArrayId array : *arrays)
     if (may_write(origin.user, array)) ledgers_.account_for(array);
@@ -168,6 +170,13 @@ void Directory::note_old_successors(const Publish& publish) {
     old_.successors[old].first = successor;
     later_.old_names.first[successor] = later_.old_names.first[old];
   }
+}
+
+void Directory::make_ledgers_strict() {
+  if (ledgers_.is_strict()) return;
+  Ledgers::Named arrays;
+  for (const ArrayInfo* array : all_arrays()) arrays[array->name] = array->id;
+  ledgers_.become_strict(arrays);
 }
 
 Past Directory::past() const {

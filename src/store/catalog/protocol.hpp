@@ -127,7 +127,8 @@ struct AskStep {
   std::string name;
   bool will_prepare = false;  // It then waits for a Pause of kAll, as a SaveStep can't.
   std::set<ArrayId> open;     // The arrays that a C++ program has open, unless they are many.
-  TARN_FIELDS(name, will_prepare, open)
+  std::set<ArrayId> reset;    // Those that the program has overwritten whole, unread.
+  TARN_FIELDS(name, will_prepare, open, reset)
 };
 
 // The caller's jobs, or for the operator everybody's. Linearizable.
@@ -305,7 +306,13 @@ struct Amend {
   std::uint64_t pause = 0;  // The token of the caller's own Pause. It waits only for older ones.
   Index cleared = 0;  // The end of the reservation that the caller has zeroed, if there is one.
   Inputs inputs;
-  TARN_FIELDS(array, length, new_length, changes, expected, decider, pause, cleared, inputs)
+  struct Foreign {
+    static constexpr std::uint32_t kSinceFormat = 8;
+    bool has_steps = false;  // Named steps wrote the new values before they were exported.
+    TARN_FIELDS(has_steps)
+  } foreign;
+  TARN_FIELDS(array, length, new_length, changes, expected, decider, pause, cleared, inputs,
+              foreign)
 };
 
 // Gives pending arrays their names, all or none. Arrays that had the names are removed, and whoever
@@ -363,7 +370,8 @@ struct ChangeJob {
     static constexpr std::uint32_t kSinceFormat = 8;
     std::optional<std::string> user;  // Whose job it is. Only the operator may name another.
     bool only_own_changes = false;    // A kAccept covers just those that the caller made.
-    TARN_FIELDS(user, only_own_changes)
+    Cleared cleared;                  // By the caller.
+    TARN_FIELDS(user, only_own_changes, cleared)
   } terms;
   TARN_FIELDS(kind, subject, is_prefix, token, terms)
 };

@@ -1,6 +1,5 @@
 """A job that remakes its scratch array resumes if it died before `accept_job`, or tidies up at its end."""
 
-# Open bug: expected to fail.
 from rig import Cluster, undecided, verdict
 
 JOB = """
