@@ -61,7 +61,6 @@ std::vector<std::string> environment_of(const WorkerOptions& options, const Work
   if (const char* words = std::getenv("TARN_WITHOUT"))
     environment.push_back(std::string("TARN_WITHOUT=") + words);
   if (worker.addresses.empty()) return environment;
-  if (const char* v = std::getenv("TARN_TRY")) environment.push_back(std::string("TARN_TRY=") + v);
   environment.push_back("TARN_CALLER_ADDRESSES=" + worker.addresses);
   // Or the first call of each function would write to a page of the globals.
   environment.emplace_back("LD_BIND_NOW=1");

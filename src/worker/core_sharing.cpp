@@ -6,7 +6,6 @@
 #include <algorithm>
 
 #include "base/os/process.hpp"
-#include "worker/try.hpp"
 
 namespace tarn::worker {
 namespace {
@@ -23,7 +22,7 @@ constexpr Duration kLongestPauseOfOffers = std::chrono::seconds(5);
 
 void Courtesy::offer_core() {
   const Time offered = std::chrono::steady_clock::now();
-  if (offered < next_ || tries('y')) return;
+  if (offered < next_) return;
   ::sched_yield();
   const Time back = std::chrono::steady_clock::now();
   const bool pauses = back - offered > (share_ == Share::kKept ? kLongAbsence : kAbsenceInCrowd);

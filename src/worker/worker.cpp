@@ -28,7 +28,6 @@
 #include "worker/service/service.hpp"
 #include "worker/statics.hpp"
 
-#include "worker/try.hpp"
 namespace tarn::worker {
 namespace {
 
@@ -60,7 +59,7 @@ void keep_program_in_memory() {
   diagnostics::capture_output();
 
   // Its offloaded work waits for the store, so it needs more threads than there are cores.
-  net::EventLoop loop(setup.threads + (tries('r') ? 11 : 3), setup.threads);
+  net::EventLoop loop(setup.threads + 3, setup.threads);
   loop.start_threads(1);  // If there are none to be had, no body gets the blame.
   const auto transport = net::make_worker_transport(loop, setup.address, node::inherited_sockets(),
                                                     [] { std::_Exit(EXIT_FAILURE); });

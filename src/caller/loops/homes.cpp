@@ -8,7 +8,6 @@
 
 #include "base/exact/own_arithmetic.hpp"
 #include "placement/homes.hpp"
-#include "worker/try.hpp"
 
 namespace tarn::loops {
 namespace {
@@ -22,8 +21,7 @@ placement::SpeedOf speeds_in(const Program& program) {
   return [&program, now = program.connection->loop().now(), health = program.health.view(),
           paces = program.lots.paces()](NodeId node) {
     if (program.recovery.nodes()->is_suspect(node, now)) return 0.0;
-    const double speed = std::min(health->speed_of(node), paces.speed_of(node, now));
-    return tries('p') && speed < 0.56 ? speed / 2 : speed;
+    return std::min(health->speed_of(node), paces.speed_of(node, now));
   };
 }
 

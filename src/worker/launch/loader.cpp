@@ -2,7 +2,6 @@
 
 #include "worker/launch/block_transfer.hpp"
 #include "worker/launch/launch.hpp"
-#include "worker/try.hpp"
 
 namespace tarn::worker {
 namespace {
@@ -29,7 +28,7 @@ void Loader::read_ahead(const Key& key) {
 }
 
 void Loader::start_reads() {
-  while (reads_ < launch_.threads() + (tries('r') ? 10 : kReadsBeyondThreads) && !launch_.is_over()) {
+  while (reads_ < launch_.threads() + kReadsBeyondThreads && !launch_.is_over()) {
     if (!to_read_.empty()) {
       const auto next = to_read_.upper_bound(last_read_);
       last_read_ = next == to_read_.end() ? *to_read_.begin() : *next;

@@ -4,7 +4,6 @@
 #include "worker/launch/halos.hpp"
 #include "worker/launch/launch.hpp"
 #include "worker/launch/tile_loans.hpp"
-#include "worker/try.hpp"
 
 namespace tarn::worker {
 
@@ -254,7 +253,7 @@ const Tile* Sweeps::next_tile() {
 
 std::vector<const Sweeps::Job*> Sweeps::next_to_read() {
   std::vector<const Job*> soon;
-  std::size_t room = most_threads_ * (tries('a') ? 2 : 1);
+  std::size_t room = most_threads_;
   for (const bool is_ready : {true, false}) {
     for (auto job = asked_.begin(); room > 0 && job != asked_.end(); ++job) {
       if ((*job)->is_ready() != is_ready) continue;

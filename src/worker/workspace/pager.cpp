@@ -9,7 +9,6 @@
 #include "base/os/process.hpp"
 #include "history/use.hpp"
 #include "worker/workspace/uploads.hpp"
-#include "worker/try.hpp"
 
 namespace tarn::workspace {
 namespace {
@@ -212,7 +211,7 @@ void Pager::offer_blob(Frame& frame, const Buffer& blob, KeptBlobs::Origin origi
 // False if the block should be spilled after all.
 bool Pager::try_upload(Lock& lock, Frame& frame, SpillEncoder& encoder) {
   const std::shared_ptr<Upload> upload = frame.upload;
-  const std::size_t window = std::min(allowance_ / (tries('w') ? 48 : 16), kMostBytesUploadedAtOnce);
+  const std::size_t window = std::min(allowance_ / 16, kMostBytesUploadedAtOnce);
   Buffer blob;
   lock.unlock();
   if (spill_.may_be_bypassed() && upload->uploader().wait_for_turn(window)) {

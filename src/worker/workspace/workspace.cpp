@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <bit>
-#include "worker/try.hpp"
 
 namespace tarn::workspace {
 namespace {
@@ -349,7 +348,6 @@ std::shared_ptr<Upload> Workspace::plan_upload(const BlockKey& key, Block& block
   const auto& [transaction, uploader, ends_step, habit] = *save;
   block.last_writer = habit;
   block.last_step = step;
-  if (tries('e')) return nullptr;
   if (!ends_step && !habit->writes_last()) return nullptr;
   return std::make_shared<Upload>(cache_.uploader(), name_upload(key, transaction, uploader));
 }
