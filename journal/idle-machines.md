@@ -45,3 +45,8 @@ nearly always have, and one machine can only imitate. Each is switched off alone
 
 When do threads wait in the scattered step among 128 machines, and for whom? On 32 that step takes only a fifth longer than on 8, so fewer than 128 don't show the loss.
 The same machines then try each cure alone beside the old rules, and a power cut in the save.
+
+## The fourth question
+
+Which way of helping a slow machine shortens the scattered step among 128, and how long does a reserved run take there beside 19 programs? Both turn on links and
+machines that differ, and the second on 128 nodes that each give turns by themselves.
