@@ -83,10 +83,10 @@ class Launch final : public LaunchState, public std::enable_shared_from_this<Lau
   void note_caller(NodeId node);
   void reply_to(Done<Outcome> done);
 
-  // Whether all its threads rest, and all that they sent has arrived.
+  // Whether all its threads rest, all that they sent has arrived, and no sweep is due.
   bool is_idle() {
     return do_all_rest() && !handing_.has_any_to_pass_on() && !exchange_.has_unarrived() &&
-           !exchange_.awaits_round();
+           !exchange_.awaits_round() && !shared_sweep_->is_due(*this);
   }
   // All that has been reported.
   Outcome outcome();

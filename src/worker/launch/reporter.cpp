@@ -82,8 +82,7 @@ void Reporter::answer() {
 }
 
 bool Reporter::awaits_sweep() const {
-  return !launch_.exchange().queues().empty() || launch_.resumption().is_held() ||
-         (launch_.pieces() != nullptr && launch_.pieces()->awaits_sweep());
+  return !launch_.exchange().queues().empty() || launch_.resumption().is_held();
 }
 
 placement::WorkerLoad Reporter::load(bool is_busy) {
