@@ -146,8 +146,9 @@ std::optional<double> Launch::progress() const {
   return pieces_->progress();
 }
 
+// A model divides its demand among as many owners as there are callers, and leaves itself out.
 void Launch::note_caller(NodeId node) {
-  if (callers_.insert(node).second) ++caller_count_;
+  if (node != host().self.node && callers_.insert(node).second) ++caller_count_;
 }
 
 Load Launch::load_since(Time arrived) const {
