@@ -126,6 +126,7 @@ Result<Buffer> LaunchBlocks::await_copy(const BlockKey& key) {
   std::future<Buffer> coming = copy->get_future();
   fetch_copy(key, std::nullopt, [copy](Buffer contents) { copy->set_value(std::move(contents)); });
   const history::Waiting waiting(history::Use::kPeers);
+  const Stopwatch::Running running(opening_);
   Buffer contents = coming.get();
   if (contents.empty()) return fault(Code::kUnreachable, "the loop was given up");
   return contents;

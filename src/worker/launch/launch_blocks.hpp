@@ -67,8 +67,7 @@ class LaunchBlocks {
   void show_to_all_threads(const workspace::BlockKey& key) { copies_.show(key); }
   // Of the blocks that iterations have gone through.
   std::uint64_t bytes_scanned() const { return bytes_scanned_; }
-  // Runs while a thread waits for a block of this home, applies earlier writes to it, or makes
-  // room.
+  // Runs while a thread waits for a block, applies earlier writes to it, or makes room.
   Stopwatch& opening() { return opening_; }
   // Whether memory is short, and each piece of the loop goes through a large stack of blocks, as
   // series do. A borrower's copies of those and its own stack would keep pushing each other out.

@@ -143,27 +143,30 @@ void Reporter::time_iterations() {
   const double threads = launch_.threads();
   const double had_ns =
       launch_.message().members == 1 ? launch_.age_ns() : launch_.turns_ns() / threads;
-  const Checkpoint now{launch_.pieces()->started(),
-                       had_ns - launch_.blocks().opening().ns() / threads, cpu_ns(),
+  const double opening_ns = launch_.blocks().opening().ns();
+  const Checkpoint now{launch_.pieces()->started(), had_ns - opening_ns / threads,
+                       cpu_ns() - opening_ns,
                        static_cast<double>(launch_.blocks().bytes_scanned())};
-  if (launch_.exchange().awaits_calls) iterations_ = start_;
-  const Checkpoint& last = iterations_;
-  const placement::TimedWork started{static_cast<double>(now.count - last.count), now.ns - last.ns};
-  // If none has started for as long again, the last ones are still running.
-  const bool is_stuck = started.count == 0 && last_started_.count > 0 &&
-                        2 * started.ns >= last_started_.ns && launch_.pieces()->left() > 0;
-  if (started.ns < kShortestTimedNs || (started.count == 0 && !is_stuck)) {
+  const double since_ns = now.ns - iterations_.ns;
+  const bool have_started = now.count > iterations_.count;
+  // If none has started for as long again, the last ones are long, unless they mostly wait.
+  const bool are_long = last_started_.count > 0 && 2 * since_ns >= last_started_.ns &&
+                        2 * (now.cpu_ns - iterations_.cpu_ns) >= since_ns &&
+                        launch_.pieces()->left() > 0 && launch_.host().is_running(launch_);
+  if (since_ns < kShortestTimedNs || !(have_started || are_long)) {
     if (launch_.pieces()->left() == 0) iterations_ = now;
     return;
   }
-  if (!is_stuck) last_started_ = started;
+  const Checkpoint& last = launch_.exchange().awaits_calls ? start_ : iterations_;
+  const double ns = now.ns - last.ns;
+  if (have_started) last_started_ = {static_cast<double>(now.count - last.count), ns};
   const double count = last_started_.count;
-  iteration_time_.check({count, started.ns});
+  iteration_time_.check({count, ns});
   // The process also works for others, and on what its threads wait for.
-  iteration_cpu_time_.check({count, std::min(now.cpu_ns - last.cpu_ns, started.ns * threads)});
+  iteration_cpu_time_.check({count, std::clamp(now.cpu_ns - last.cpu_ns, 0.0, ns * threads)});
   iteration_bytes_ = static_cast<float>(
       std::max((now.bytes - last.bytes) / count, now.bytes / static_cast<double>(now.count)));
-  if (!is_stuck) iterations_ = now;
+  if (have_started) iterations_ = now;
 }
 
 void Reporter::time_records() {
