@@ -131,6 +131,14 @@ Contents contents_of(std::vector<Field> fields) {
     if (!names.insert(variable.name).second)
       fail(R"(two variables would be named "{}". Rename one of the arrays)", variable.name);
   }
+  const auto is_absent = [&](const std::string& term) {
+    return !names.contains(term) && !contents.labels.contains(term);
+  };
+  for (auto& [name, label] : contents.labels) {
+    auto& attributes = label.variable.attributes;
+    if (std::ranges::any_of(labels::references_in(attributes, "formula_terms"), is_absent))
+      attributes.erase("formula_terms");
+  }
   return contents;
 }
 

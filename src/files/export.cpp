@@ -7,6 +7,7 @@
 #include "files/backup_note.hpp"
 #include "files/contents.hpp"
 #include "files/drafts.hpp"
+#include "files/labels/references.hpp"
 #include "files/labels/steps_note.hpp"
 #include "files/labels/stored.hpp"
 #include "files/layout_note.hpp"
@@ -67,6 +68,40 @@ std::vector<labels::Labelled> catch_still(const files::Listing& list_once,
     }
     return labels::Look{records, is_steady()};
   });
+}
+
+bool can_share_a_file(const labels::Field& a, const labels::Field& b) {
+  try {
+    files::contents_of({a, b});
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+// The arrays beside these that their formulas name, such as the surface pressure, and that fit
+// them.
+std::set<std::string> missing_terms(const std::vector<library::Record>& records,
+                                    const std::vector<labels::Field>& fields) {
+  std::set<std::string> present;
+  for (const labels::Field& field : fields) present.insert(field.variable.name);
+  std::set<std::string> found;
+  for (std::size_t k = 0; k < fields.size(); ++k) {
+    const std::string& name = records[k].name;
+    const std::string tag = records[k].standing.is_tag ? name.substr(name.rfind('@')) : "";
+    for (const auto& [key, label] : fields[k].labels) {
+      for (const auto& term : labels::references_in(label.variable.attributes, "formula_terms")) {
+        if (fields[k].labels.contains(term) || !present.insert(term).second) continue;
+        const std::string beside =
+            fmt::format("{}{}{}", name.substr(0, name.rfind('/') + 1), term, tag);
+        const std::optional<library::Record> record = library::find_record(beside);
+        if (record && can_share_a_file(fields[k], labels::load(labels::labelled(*record),
+                                                               labels::Axes::kOfVariable)))
+          found.insert(beside);
+      }
+    }
+  }
+  return found;
 }
 
 // This thread reads tiles, and others write them.
@@ -177,12 +212,24 @@ bool write_arrays(const files::Listing& list, const fs::path& file, const Export
   std::optional<library::Instant> instant;
   std::vector<library::Record> records;
   std::vector<std::string> names;
-  for (labels::Labelled& array : catch_still(list, instant)) {
-    names.push_back(array.record.name);
-    records.push_back(array.record);
-    arrays.emplace_back(instant->handles()[arrays.size()], array.record.type);
-    array.record.layout.set_length(arrays.back().extents().front());
-    fields.push_back(labels::load(array, labels::Axes::kOfVariable));
+  const auto catch_arrays = [&](const files::Listing& listing) {
+    names = {}, records = {}, arrays = {}, fields = {};
+    for (labels::Labelled& array : catch_still(listing, instant)) {
+      names.push_back(array.record.name);
+      records.push_back(array.record);
+      arrays.emplace_back(instant->handles()[arrays.size()], array.record.type);
+      array.record.layout.set_length(arrays.back().extents().front());
+      fields.push_back(labels::load(array, labels::Axes::kOfVariable));
+    }
+  };
+  catch_arrays(list);
+  if (const std::set<std::string> terms = missing_terms(records, fields); !terms.empty()) {
+    catch_arrays([&] {
+      std::vector<std::string> all = list();
+      for (const std::string& term : terms)
+        if (std::ranges::count(all, term) == 0) all.push_back(term);
+      return all;
+    });
   }
   files::Contents contents = contents_for(arrays, std::move(fields), options);
   note_steps(records, contents);

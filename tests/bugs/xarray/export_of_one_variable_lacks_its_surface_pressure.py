@@ -1,6 +1,5 @@
 """An export of one variable on model levels has each term that its formula names."""
 
-# Open bug: expected to fail.
 from rig import TARN, Cluster, undecided, verdict
 
 done = Cluster().python(
