@@ -25,6 +25,32 @@ Formula made_from(const std::vector<Formula>& inputs, dynamic::Expression expres
   return {std::move(expression), std::make_shared<Sources>(sources_of(inputs))};
 }
 
+// Whether some of its elements may come from an array of the program's alone. Smaller ones that
+// only go into arithmetic with the cluster's, as weights do, don't count.
+bool holds_values(const Formula& formula) {
+  using Kind = dynamic::Node::Kind;
+  const Index count = dynamic::count_of(formula.expression->extents);
+  std::set<dynamic::Expression> stored;  // The nodes that have an array beneath them.
+  std::set<dynamic::Expression> held;    // Those that have only the program's values.
+  for (const dynamic::Expression& node : dynamic::nodes_of(formula.expression)) {
+    const auto has_input_in = [&](const std::set<dynamic::Expression>& nodes, int first = 0) {
+      return std::any_of(node->inputs.begin() + first, node->inputs.end(),
+                         [&](const auto& input) { return nodes.contains(input); });
+    };
+    const bool is_choice =
+        node->kind == Kind::kOperation && dynamic::operation_names()[node->operation] == "where";
+    if ((is_choice || node->kind == Kind::kJoin) && has_input_in(held, is_choice ? 1 : 0))
+      return true;
+    if (node->values.size() > 1 && std::ssize(node->values) >= count) return true;
+    if (node->kind == Kind::kArray || has_input_in(stored)) {
+      stored.insert(node);
+    } else if (node->values.size() > 1 || has_input_in(held)) {
+      held.insert(node);
+    }
+  }
+  return held.contains(formula.expression);
+}
+
 // An offset, strides, and then nothing, a table, or a divisor and a modulus.
 using AxisMap = std::tuple<Index, Shape, Object>;
 
@@ -335,12 +361,7 @@ void define_expressions(const Scope& module) {
                   const Sources& all = *self.sources;
                   return all.arrays.size() + all.earlier.size() + all.origins.size() > 1;
                 })
-      .property("holds_values",
-                [](const Formula& self) {
-                  return std::ranges::any_of(
-                      dynamic::nodes_of(self.expression),
-                      [](const auto& one) { return one->values.size() > 1; });
-                })
+      .property("holds_values", holds_values)
       .def("resting_on", resting_on)
       .def("with_origins", with_origins)
       .def("stored_box", stored_box)

@@ -214,7 +214,9 @@ void define_writes(const Scope& type) {
       files::Warnings warnings;
       const auto revise = [&](labels::Field& field) { merge_meanings(field, meanings, warnings); };
       Handle longer = labels::extend(now, extents.at(0), more, fill, revise, holds_steps);
-      return std::pair(std::move(longer), warnings.texts());
+      const std::pair descriptions(catalog::fingerprint_of(now.record),
+                                   catalog::fingerprint_of(longer.record));
+      return std::tuple(std::move(longer), warnings.texts(), descriptions);
     });
   });
   type.def("fill", [](const Handle& self, Shape first, Shape extents, const Object& in) {

@@ -109,6 +109,11 @@ void define_transactions(const Scope& module) {
              self.origin->renew(*now.origin);
              return SharedOrigin{self.origin->next};
            })
+      .def("has_only_own_writes",
+           [](const SharedOrigin& self, const SharedOrigin& now) {
+             return call(Effect::kReads,
+                         [self, now] { return self.origin->has_only_own_writes(*now.origin); });
+           })
       .def("can_be_checked",
            [](const SharedOrigin& self) {
              return call(Effect::kReads, [self] { return self.origin->can_be_checked(); });
@@ -116,6 +121,11 @@ void define_transactions(const Scope& module) {
       .def("is_unchanged", [](const SharedOrigin& self) {
         return call(Effect::kReads, [self] { return self.origin->is_unchanged(); });
       });
+  module.def("glance", [](const Handle& array) {
+    return call(Effect::kReads, [source = Sources::Handle(array.record, array.array.slot())] {
+      return SharedOrigin{library::Origin::glance(source)};
+    });
+  });
   module.add_class<SharedOwnWrite>("tarn._native.OwnWrite")
       .def("__new__",
            [](const Object& /*type*/, const SharedOrigin& before) {

@@ -23,11 +23,18 @@ from tarn._errors import Error
 from tarn._fitting import fitted
 from tarn._local_schedulers import wrap_local_schedulers
 from tarn._origins import writing_to
-from tarn._past_reads import note_own_change
+from tarn._past_reads import changing, note_look, note_own_append
 from tarn._selection import Selection
 from tarn._sources import unmasked
 from tarn._stored_times import as_stored
-from tarn._transactions import as_chunk, as_programs_own, is_called_for_chunk, readers
+from tarn._transactions import (
+    as_chunk,
+    as_programs_own,
+    is_saving,
+    is_called_for_chunk,
+    open_computation,
+    readers,
+)
 from tarn._undecoded import check_decoded
 
 Axes: TypeAlias = int | str | Sequence[int | str] | None
@@ -114,6 +121,8 @@ class Array(Description):
 
     def _note_reads_elsewhere(self) -> None:
         """It is being pickled. Another process may read it any number of times."""
+        if not is_saving():
+            note_look(self._handle)
         for _ in range(2 if readers() else 0):
             _native.note_read(_native.Expression.of_array(self._handle))
 
@@ -152,6 +161,8 @@ class Array(Description):
         if is_chunk:  # `from_array` reads an empty one as it makes its graph.
             wrap_local_schedulers()
         with as_chunk() if is_chunk else as_programs_own():
+            if not open_computation():
+                note_look(self._handle)
             return self._read(key)
 
     def _read(self, key: object) -> Any:
@@ -226,8 +237,9 @@ class Array(Description):
     def _extended(
         self, shape: Sequence[int], values: Any, more: Additions, reads: _native.ReadSet | None
     ) -> "Array":
-        note_own_change(self._handle, is_append=True)
-        longer, losses = self._handle.append(shape, values, *more, reads)
+        with changing(self.name):
+            longer, losses, descriptions = self._handle.append(shape, values, *more, reads)
+            note_own_append(self.name, *descriptions)
         for text in losses:
             with contextlib.suppress(UserWarning):  # It is saved, so nothing may raise.
                 warnings.warn(text)
@@ -288,6 +300,8 @@ class Array(Description):
             raise ValueError(f"{self.name!r} has no elements there, and {self.dtype} has no NaN")
         kept = [extent for number, extent in enumerate(self.shape) if number not in axes]
         results = np.empty(kept, self._handle.result_type(reduction))
+        if kept:  # One number for the whole array can't stand in for its elements.
+            note_look(self._handle)
         self._handle.reduce(reduction, axes, results)
         return results[()]
 

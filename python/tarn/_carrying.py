@@ -10,10 +10,10 @@ import xarray as xr
 from xarray.core.indexes import PandasIndex
 from xarray.core.indexing import ExplicitlyIndexed
 
-from tarn._engine_cache import CurrentCache
+from tarn._engine_cache import CurrentCache, is_still_stored
 from tarn._lazy import LazyArray, is_dasks, lazy
 from tarn._origins import Origin, add_origins, are_any_held, drop_marks, marks_of, owner_of
-from tarn._past_reads import PastRead, forget_if_refused, forget_refused_reads
+from tarn._past_reads import UNKNOWN, PastRead, forget_refused_reads
 
 # Where the objects that `groupby`, `rolling`, `weighted` and the like give have their values.
 OPERANDS = "_obj", "_original_obj", "obj", "weights"
@@ -44,17 +44,22 @@ def chunked_in(data: Any) -> list[xr.Variable]:
     ]
 
 
+def rank_of(value: Any) -> int:
+    """0 for anything but an array."""
+    return rank if isinstance(rank := getattr(value, "ndim", 0), int) else 0
+
+
 def has_programs_values(data: Any) -> bool:
     """Whether a variable's values have any array in them that the program held."""
     if isinstance(data, LazyArray):
         return data.expression.holds_values
     if not is_dasks(data):
-        return True
+        return not is_still_stored(data)
     from tarn._graphs import reads_cluster
 
     held = (layer.values() for layer in data.dask.layers.values() if layer.is_materialized())
     chunks = (getattr(one, "value", one) for values in held for one in values)
-    return not reads_cluster(data.dask) or any(isinstance(one, np.ndarray) for one in chunks)
+    return not reads_cluster(data.dask) or any(map(rank_of, chunks))
 
 
 def depending(result: Any, make_depend: Callable[[LazyArray], LazyArray]) -> Any:
@@ -117,6 +122,27 @@ def past_reads_in(value: Any) -> list[PastRead]:
     return [one for one in marks_in(value) if isinstance(one, PastRead)]
 
 
+def has_unknown_values(value: Any, name: str | None = None) -> bool:
+    """Whether it has any of the program's, of which no mark says all that they come from. If a
+    name is given, a mark must be of that array. Indexes and single numbers don't count.
+    """
+    if isinstance(value, list | tuple | dict):
+        items = value.values() if isinstance(value, dict) else value
+        is_data = isinstance(value, list) and any(isinstance(one, int | float) for one in value[:1])
+        return is_data or any(has_unknown_values(one, name) for one in items)
+    if isinstance(value, xr.Dataset):
+        return has_unknown_values([value.variables[key] for key in value.data_vars], name)
+    if isinstance(value, xr.DataArray):
+        value = value.variable
+    if isinstance(value, xr.IndexVariable | pd.Index) and name is None or not rank_of(value):
+        is_holder = type(value).__module__.startswith("xarray.") and not variables_of(value)
+        return is_holder and has_unknown_values([getattr(value, one, None) for one in OPERANDS])
+    if not has_programs_values(data := value._data if isinstance(value, xr.Variable) else value):
+        return False
+    reads = [] if is_dasks(data) else past_reads_in(value)  # Dask's own operations mark nothing.
+    return UNKNOWN in reads or not any(name in (None, one.name) for one in reads)
+
+
 def _by_id(value: Any) -> dict[int, object]:
     return {id(holder): holder for holder in _holders_in(value)}
 
@@ -136,7 +162,7 @@ def make_programs_own(data: Any) -> None:
     forget_refused_reads()
     for variable in variables_of(data):
         if isinstance(variable._data, np.ndarray) and marks_in(variable):
-            kept = [one for one in past_reads_in(variable) if not forget_if_refused(one)]
+            kept = [one for one in past_reads_in(variable) if not one.is_refused]
             variable.data = np.lib.stride_tricks.as_strided(variable.data)
             mark(variable, kept)
     indexed = [one for one in variables_of(data) if isinstance(one._data, ExplicitlyIndexed)]

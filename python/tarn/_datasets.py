@@ -10,7 +10,7 @@ import xarray as xr
 from tarn import _native
 from tarn._array import Array, open
 from tarn._attributes import native_attributes, native_numbers
-from tarn._carrying import origins_in, past_reads_in
+from tarn._carrying import origins_in
 from tarn._chunking import fill, wrap_chunk
 from tarn._early_reads import wrap_operations
 from tarn._errors import Conflict, Error
@@ -21,7 +21,6 @@ from tarn._lazy import LazyArray, is_dasks, lazy
 from tarn._members import keep_other_variables, split
 from tarn._near_times import wrap_alignment
 from tarn._origins import natives, refuse_two_instants, waive_origins
-from tarn._past_reads import first_reads
 from tarn._replacing import blame, check_past_reads, check_sources_keep_names
 from tarn._sharing import wrap_variables
 from tarn._staging import add_computed
@@ -166,11 +165,10 @@ def _save(
             saved = {one for dataset, _ in members.values() for one in dataset.variables}
             for old in replaced:
                 keep_other_variables(old, arrays[old.name], saved)
-            read_in_step = {one.name for one in reads.origins()} if step else set()
             added = add_computed(made, list(arrays.values()), fill, growing)
             check_sources_keep_names(replacing, reads)
             for name, values in replacing.items():
-                check_past_reads(values, name, reads, name in read_in_step)
+                check_past_reads(values, name, reads)
             return opened(added)
         except BaseException:
             made.discard()  # It may hold a part of this save, so a step can't go on.
@@ -192,23 +190,18 @@ def _save(
         for origin in origins:  # Other threads may have computed them.
             if origin.name in members:
                 origin.waive()
-        for read in past_reads_in(members):
-            read.is_waived |= read.name in members
 
     replacing = {name: all.variables[key] for name, (all, key) in members.items() if mode == "w"}
     refuse_two_instants(origins_in(members))
     step, origins = own_step(), natives(origins_in(members))
     if append_dim is not None and (len(members) > 1 or step):
         raise ValueError("arrays grow one at a time, and outside a step. Append each by itself")
-    only_saved = {one.name for one in past_reads_in(members) if one.name not in first_reads()}
     try:
         result = add(step.made, step.reads) if step else saved_alone(save_alone)
     except Conflict:
         for name, values in replacing.items():
             blame(values, name)
         raise
-    for name in only_saved:  # These values have left xarray, but not for the program.
-        first_reads().pop(name, None)
     if step:
         step.once_saved.append(waive)
     elif not isinstance(result, Array):  # An append leaves the array its name.

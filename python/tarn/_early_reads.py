@@ -17,11 +17,11 @@ from xarray.core.indexes import PandasIndex, PandasMultiIndex
 from xarray.core.indexing import PandasIndexingAdapter
 
 from tarn import _native
-from tarn._carrying import depending, mark, marks_in, origins_in
+from tarn._carrying import depending, has_unknown_values, mark, marks_in, origins_in, rank_of
 from tarn._engine_cache import CurrentCache
 from tarn._lazy import LazyArray, is_dasks, lazy
 from tarn._origins import Origin, natives, refuse_two_instants
-from tarn._past_reads import PastRead
+from tarn._past_reads import UNKNOWN, PastRead
 from tarn._transactions import at_one_instant, open_computation, origins_from
 
 OPERATIONS = """__getitem__ _binary_op _unary_op broadcast_equals cumulative_integrate curvefit diff
@@ -31,6 +31,7 @@ OPERATIONS = """__getitem__ _binary_op _unary_op broadcast_equals cumulative_int
 # The other ways in which a Variable's values get into new memory, or change in place.
 COPYING = """_getitem_with_mask _stack_once _to_numeric _unravel_argminmax _unstack_once
     _unstack_once_full chunk coarsen coarsen_reshape rank rolling_window set_dims""".split()
+SELECTIONS = "__getitem__", "_getitem_with_mask", "isel", "sel", "sortby", "reindex", "interp"
 IN_PLACE = "__setitem__", "_inplace_binary_op"
 OF_DATES = "_get_date_field", "_round_field", "_strftime"
 # Of the objects that `groupby`, `resample`, `weighted`, `coarsen` and `rolling` give.
@@ -59,17 +60,33 @@ def _is_programs_code(argument: Any) -> bool:
     return str(getattr(argument, "__module__", "")).partition(".")[0] not in PURE
 
 
+def _mixes_in_unknown(operation: str, arguments: tuple[Any, ...], options: dict[str, Any]) -> bool:
+    """Places can't stand in for an array's elements, nor can a mask or weights of fewer axes."""
+    if operation in (*SELECTIONS, "concat"):
+        return has_unknown_values(arguments[: 2 if operation == "concat" else 1])
+    rank = max(map(rank_of, arguments), default=0)
+
+    def counts(one: Any) -> bool:
+        if not 0 < rank_of(one) < rank:
+            return True
+        return not operation.endswith("binary_op") and getattr(one, "dtype", None) != bool
+
+    return has_unknown_values([*filter(counts, arguments), options])
+
+
 def reading_early(
     operation: Callable[..., Any], may_repeat: bool = True, is_in_place: bool = False
 ) -> Callable[..., Any]:
     @functools.wraps(operation)
     def wrapper(*arguments: Any, **options: Any) -> Any:
         def pass_on(origins: Sequence[Origin | PastRead], result: Any) -> None:
+            if origins and is_outermost and _mixes_in_unknown(operation.__name__, *operands):
+                origins = [*origins, UNKNOWN]
             mark(arguments[0], origins) if is_in_place else mark(result, origins, operands)
 
         def work() -> Any:
             if (computation := open_computation()) and is_outermost:
-                computation.given, computation.marks_result = origins_in(operands), True
+                computation.given = origins_in(operands)
             return operation(*arguments, **options)
 
         def resting_on(result: Any, reads: _native.ReadSet) -> Any:

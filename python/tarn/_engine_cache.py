@@ -28,7 +28,8 @@ ASSIGNMENTS = "__setitem__", "_oindex_set", "_vindex_set"
 def _stored_under(wrapper: Any) -> Any:
     """The engine's FileLikeArray, or None."""
     while wrapper is not None and not isinstance(wrapper, BackendArray):
-        wrapper = getattr(wrapper, "array", None)
+        is_xarrays = type(wrapper).__module__.startswith("xarray.")
+        wrapper = getattr(wrapper, "array", None) if is_xarrays else None
     return wrapper
 
 

@@ -15,7 +15,7 @@ import numpy as np
 
 from tarn import _native
 from tarn._errors import Conflict, Error
-from tarn._past_reads import PastRead, note_own_change, waive_past_reads
+from tarn._past_reads import PastRead, changing, waive_past_reads
 
 _ticks = itertools.count()
 
@@ -79,7 +79,6 @@ def own_write() -> _native.OwnWrite | None:
 @contextlib.contextmanager
 def writing_to(array: _native.Handle) -> Iterator[None]:
     """A thread knows of its own write, so its origins go on from there if that is the only one."""
-    note_own_change(array)
     held = [one for one in _noted.by_name.get(array.name, ()) if one.native.id == array.id]
     current: list[State] = []
     with contextlib.suppress(Error):  # They will conflict, but the write needs none of this.
@@ -88,7 +87,8 @@ def writing_to(array: _native.Handle) -> Iterator[None]:
             current = [state for state in states if state.first_read.is_unchanged()]
     write = _noted.write = _native.OwnWrite(current[0].first_read) if current else None
     try:
-        yield
+        with changing(array.name):
+            yield
     finally:
         _noted.write = None
     with contextlib.suppress(Error):
@@ -112,7 +112,7 @@ def _earliest(all: Iterable[Origin | PastRead]) -> list[Origin | PastRead]:
     kept: dict[object, Origin | PastRead] = {}
     for one in sorted(all, key=lambda one: -one.tick):
         if not (one.is_waived if isinstance(one, PastRead) else one.native.is_waived):
-            kept[(one.name, one.is_overwritten) if isinstance(one, PastRead) else one.state] = one
+            kept[one.name if isinstance(one, PastRead) else one.state] = one
     return list(kept.values())
 
 

@@ -1,111 +1,148 @@
-"""Keeps a replacement from dropping a write that came after the program read the old array.
+"""Keeps a replacement from dropping a change that came after the program read the old array.
 
-No origin follows values through other libraries' code. So each thread remembers the first read of
-every array whose values have left xarray, and that stands for any that don't say where they are from.
+Nothing follows values through other libraries' code. So the program remembers its first read of
+every array, and that stands for all values that are not known to come from a later one.
 """
 
 import contextlib
 import itertools
-import threading
+import math
 import weakref
-from collections.abc import Iterable
+from collections.abc import Iterator
+from threading import get_ident, local
 
 from tarn import _native
-from tarn._errors import Conflict, Error
 
-_ticks = itertools.count()
+next_tick = itertools.count().__next__
 
 
 class PastRead:
     """Unlike an Origin, it matters only to a replacement of its array."""
 
-    def __init__(self, name: str, native: _native.Origin | None) -> None:
-        self.name, self.native, self.tick = name, native, next(_ticks)
-        self.is_outdated = native is None  # For certain.
-        self.is_overwritten = False  # By its own thread, so only the array's description counts.
+    def __init__(self, name: str, native: _native.Origin | None, tick: int) -> None:
+        self.name, self.native, self.tick = name, native, tick
+        self.description = native and native.description  # As the program's appends have left it.
         self.is_waived = False
-        self.has_conflicted = False  # So `load` drops it.
-        self.conflicted_at: int | None = None  # As its thread's first read.
-        _thread.all.setdefault(name, weakref.WeakSet()).add(self)
+        self.refused_at = math.inf  # A read after this tick takes its place, and `load` drops it.
 
-    def note_conflict(self) -> None:
-        self.has_conflicted, self.conflicted_at = True, next(_ticks)
+    @property
+    def is_refused(self) -> bool:
+        return self.refused_at < math.inf
 
     def is_current(self, now: _native.Origin) -> bool:
-        then = self.native
-        if then is None or self.is_outdated or then.description != now.description:
+        """Whether no other program has changed the array since."""
+        if self.native is None or self.description != now.description:
             return False
-        return self.is_overwritten or then.is_unchanged()
-
-    def gives_way_to(self, other: "PastRead") -> bool:
-        if self.conflicted_at is not None:
-            return other.tick > self.conflicted_at
-        then, now = self.native, other.native
-        is_alike = then is not None and now is not None and then.description == now.description
-        is_earlier = then is not None and other.tick < self.tick and not other.is_overwritten
-        return self.is_waived or is_earlier or (self.is_overwritten and is_alike)
+        return self.native.has_only_own_writes(now)
 
 
-class _OfThread(threading.local):
+# It marks values that others may have been mixed into, of which nothing says where they are from.
+UNKNOWN = PastRead("", None, -1)
+
+
+class History:
+    """What the program has done with the array of one name."""
+
     def __init__(self) -> None:
-        self.first: dict[str, PastRead] = {}
-        self.all: dict[str, weakref.WeakSet[PastRead]] = {}
+        self.first: PastRead | None = None
+        self.held = weakref.WeakSet[PastRead]()
+        # By thread: when it last read and the first read by then, and when it last made a change.
+        self.looks: dict[int, tuple[int, PastRead | None]] = {}
+        self.changes: dict[int, float] = {}
+
+    def first_for(self, tick: int) -> PastRead | None:
+        return self.first if self.first and tick < self.first.refused_at else None
+
+    def note(self, read: PastRead, tick: int) -> None:
+        self.held.add(read)
+        self.first = first = self.first_for(tick) or read
+        self.looks[get_ident()] = tick, first
+        _thread.refusals.pop(self, None)
+
+    def behind_unknown_values(self) -> tuple[float, set[PastRead]]:
+        """When this thread last read, or else any did, and the first reads that still stand."""
+        latest = max(list(self.looks.values()), key=lambda one: one[0], default=(math.inf, None))
+        has_read_again = latest[0] > _thread.refusals.get(self, math.inf)
+        tick, own = latest if has_read_again else self.looks.get(get_ident(), latest)
+        return tick, {one for one in (self.first, own) if one and not one.is_waived}
+
+    def has_other_thread_changed(self, since: float) -> bool:
+        return any(at > since for by, at in list(self.changes.items()) if by != get_ident())
 
 
+class _OfThread(local):
+    def __init__(self) -> None:
+        self.refusals: dict[History, int] = {}  # With their ticks, until it reads again.
+
+
+histories: dict[str, History] = {}
 _thread = _OfThread()
 
 
-def past_reads_of(reads: list[_native.Origin]) -> list[PastRead]:
-    return [PastRead(one.name, one) for one in reads if not one.name.startswith(".")]
+def _history_of(name: str) -> History:
+    return histories.get(name) or histories.setdefault(name, History())
 
 
-def remember(marks: Iterable[object]) -> None:
-    """Values that have these marks are leaving xarray."""
-    for one in marks:
-        if isinstance(one, PastRead) and _thread.first.setdefault(one.name, one).gives_way_to(one):
-            _thread.first[one.name] = one
+def note_reads(reads: list[_native.Origin], tick: int) -> list[PastRead]:
+    """They began after the tick, and their values have come into the program."""
+    noted = [PastRead(one.name, one, tick) for one in reads if not one.name.startswith(".")]
+    for one in noted:
+        _history_of(one.name).note(one, tick)
+    return noted
 
 
-def first_reads() -> dict[str, PastRead]:
-    """This thread's, by the arrays' names."""
-    return _thread.first
+def note_look(array: _native.Handle) -> None:
+    """Comes before a read that gives no origin. Only the first asks the cluster anything."""
+    if not (name := array.name).startswith("."):
+        history, tick = _history_of(name), next_tick()
+        history.note(history.first_for(tick) or PastRead(name, _native.glance(array), tick), tick)
 
 
-def forget_if_refused(read: PastRead) -> bool:
-    if read.has_conflicted and _thread.first.get(read.name) is read:
-        del _thread.first[read.name]
-    return read.has_conflicted
+def note_outdated(name: str) -> None:
+    """What is being read under this name is not all that it stands for by now."""
+    _history_of(name).first = PastRead(name, None, next_tick())
+
+
+def note_refusal(name: str, since: int = -1) -> None:
+    """The program is told of a conflict with its first read, if that came after the tick."""
+    history = histories.get(name)
+    if history and (since < 0 or history.first and history.first.tick > since):
+        for one in history.behind_unknown_values()[1]:
+            one.refused_at = next_tick()
+        _thread.refusals[history] = next_tick()
 
 
 def forget_refused_reads() -> None:
-    _thread.first = {name: one for name, one in _thread.first.items() if one.conflicted_at is None}
+    while _thread.refusals:
+        history, _ = _thread.refusals.popitem()
+        if history.first and history.first.is_refused:
+            history.first = None
+        history.looks[get_ident()] = next_tick(), None
 
 
 def waive_past_reads(name: str) -> None:
     """This thread has itself taken the name from its array."""
-    _thread.first.pop(name, None)
-    for one in _thread.all.pop(name, ()):
-        one.is_waived = True
+    if history := histories.get(name):
+        for one in list(history.held):
+            one.is_waived = True
+        history.first, history.changes[get_ident()] = None, next_tick()
+        if history.looks.keys() <= {get_ident()}:
+            histories.pop(name, None)
 
 
-def note_own_change(array: _native.Handle, is_append: bool = False) -> None:
-    """It is about to be made. The reads that are still current can't tell a rival's from then on."""
-    held = _thread.all.get(array.name, ())
-    reads = [one for one in held if one.native and one.native.id == array.id]
-    reads = [one for one in reads if is_append or not (one.is_overwritten or one.is_outdated)]
-    with contextlib.suppress(Error):  # They will conflict, but the change needs none of this.
-        if not reads or not reads[0].native or not reads[0].native.can_be_checked():
-            return
-        (now := _native.ReadSet(False)).note_array(array)
-        for one in reads:
-            one.is_outdated = not one.is_current(now.origins()[0])
-            one.is_overwritten = not one.is_outdated
-            one.is_waived |= is_append and one.is_overwritten
+@contextlib.contextmanager
+def changing(name: str) -> Iterator[None]:
+    """The nodes tell the program's writes from others', but not one thread's from another's."""
+    changes = histories[name].changes if name in histories else {}
+    changes[get_ident()] = math.inf
+    try:
+        yield
+    finally:
+        changes[get_ident()] = next_tick()
 
 
-def outdated(name: str) -> Conflict:
-    return Conflict(
-        f"{name!r} was not replaced, as another program or thread has changed it since you read "
-        f"it, and these values may come from that read. Compute them again, or to overwrite that "
-        f"change, call .load() on them and save again"
-    )
+def note_own_append(name: str, before: int, after: int) -> None:
+    """These are the array's descriptions."""
+    for one in list(histories[name].held) if name in histories else ():
+        if one.description == before:
+            one.description = after

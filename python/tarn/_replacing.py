@@ -1,44 +1,46 @@
 """What a save checks before it takes an array's name, besides the reads that it makes itself."""
 
-from collections.abc import Container, Iterator
+import math
+from collections.abc import Container
 
 import xarray as xr
 
 from tarn import _native
 from tarn._array import open
-from tarn._carrying import has_programs_values, mark, origins_in, past_reads_in
-from tarn._engine_cache import is_still_stored
+from tarn._carrying import has_unknown_values, mark, past_reads_in
 from tarn._errors import Conflict
 from tarn._lazy import LazyArray
 from tarn._origins import add_origins, marks_of
-from tarn._past_reads import PastRead, first_reads, outdated
+from tarn._past_reads import PastRead, histories, next_tick, note_refusal
 
 
-def _reads_behind(values: xr.Variable, name: str, is_read_in_step: bool) -> Iterator[PastRead]:
+def _reads_behind(values: xr.Variable, name: str) -> tuple[float, set[PastRead]]:
+    """With a tick, after which no other thread may have changed the array."""
     marks = *past_reads_in(values), *marks_of([values._data])  # A formula has only a blame's.
-    yield from (own := [one for one in marks if isinstance(one, PastRead) and one.name == name])
-    if (
-        (first := first_reads().get(name))
-        and not first.is_waived
-        and has_programs_values(values._data)
-    ):
-        is_traced = own or any(one.native.name == name for one in origins_in(values))
-        is_fresh = is_read_in_step or is_still_stored(values._data)
-        if first.native is None or not (is_traced or is_fresh):
-            yield first
+    own = {one for one in marks if isinstance(one, PastRead) and one.name == name}
+    since = min((one.tick for one in own), default=math.inf)
+    if history := histories.get(name):
+        looked, firsts = history.behind_unknown_values()
+        is_outdated = any(one.native is None for one in firsts)
+        if is_outdated or has_unknown_values(values, name):
+            return min(since, looked), own | firsts
+    return since, own
 
 
-def check_past_reads(
-    values: xr.Variable, name: str, reads: _native.ReadSet, is_read_in_step: bool
-) -> None:
+def check_past_reads(values: xr.Variable, name: str, reads: _native.ReadSet) -> None:
     """If the values may come from the array, the save depends on that being as it was then."""
-    past = list(_reads_behind(values, name, is_read_in_step))
-    if not past or not _native.exists(name):
+    since, past = _reads_behind(values, name)
+    if since == math.inf and not past or not _native.exists(name):
         return
     reads.note_array(old := open(name)._handle)
     now = next(one for one in reads.origins() if one.id == old.id)
-    if not all(one.is_current(now) for one in past):
-        raise outdated(name)
+    is_current = all(one.is_current(now) for one in past)
+    if not is_current or name in histories and histories[name].has_other_thread_changed(since):
+        raise Conflict(
+            f"{name!r} was not replaced, as another program or thread has changed it since you "
+            f"read it, and these values may come from that read. Compute them again, or to "
+            f"overwrite that change, call .load() on them and save again"
+        )
 
 
 def check_sources_keep_names(names: Container[str], reads: _native.ReadSet) -> None:
@@ -52,12 +54,11 @@ def check_sources_keep_names(names: Container[str], reads: _native.ReadSet) -> N
 
 
 def blame(values: xr.Variable, name: str) -> None:
-    """After a conflict the thread's first read stays with the values. For other values it stands
-    until the thread reads the array again, or loads anything.
+    """After a conflict the reads stay with the values. For other values they stand until the
+    program reads the array again, or loads anything.
     """
-    for one in past_reads_in(values):
-        one.has_conflicted |= one.name == name
-    if read := first_reads().get(name):
-        read.note_conflict()
-        is_formula = isinstance(values._data, LazyArray)
-        add_origins(values._data, [read]) if is_formula else mark(values, [read])
+    past = list(_reads_behind(values, name)[1])
+    for one in past:
+        one.refused_at = next_tick()
+    note_refusal(name)
+    add_origins(values._data, past) if isinstance(values._data, LazyArray) else mark(values, past)

@@ -2,6 +2,7 @@
 
 import functools
 import sys
+import traceback
 import warnings
 from collections.abc import Callable
 from typing import Any
@@ -10,11 +11,10 @@ import numpy as np
 import xarray as xr
 from xarray.core.indexing import PandasIndexingAdapter
 
-from tarn._carrying import marks_in
 from tarn._lazy import LazyArray
 from tarn._lazy.times import in_unit_of
-from tarn._origins import marks_of, owner_of
-from tarn._past_reads import remember
+from tarn._origins import add_origins, marks_of, owner_of
+from tarn._past_reads import UNKNOWN
 
 
 def _plain(value: Any) -> Any:
@@ -42,12 +42,26 @@ class ReadValues(np.ndarray[Any, Any]):
         return repr(_plain(self))
 
 
+def _give_out(values: Any) -> bool:
+    """The program may write anything to them. Gives whether their memory has marks."""
+    if not marks_of([owner := owner_of(values)]):
+        return False
+    for frame, _ in traceback.walk_stack(sys._getframe()):
+        module, name = str(frame.f_globals.get("__name__")), frame.f_code.co_name
+        if module.partition(".")[0] not in ("tarn", "xarray") or name.startswith("to_"):
+            add_origins(owner, [UNKNOWN])
+            break
+        if module.startswith("xarray.") and name not in ("values", "__array__"):
+            break  # It is for xarray's own use.
+    return True
+
+
 def _giving_out(method: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(method)
     def wrapper(self: xr.DataArray) -> Any:
         values = method(self)
         if isinstance(values, np.ndarray):
-            remember(marks_in(values))
+            _give_out(values)
         return values
 
     return wrapper
@@ -80,8 +94,7 @@ def wrap_variables() -> None:
         is_numpys = isinstance(found, np.ndarray) and not isinstance(
             self._data, PandasIndexingAdapter
         )
-        if is_numpys and (marks := marks_of([owner_of(found)])):
-            remember(marks)
+        if is_numpys and _give_out(found):
             return np.lib.stride_tricks.as_strided(found)  # These are the program's own.
         is_copy = isinstance(self._data, LazyArray) and isinstance(found, np.ndarray)
         return found.view(ReadValues) if is_copy and found.ndim else found

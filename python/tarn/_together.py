@@ -20,9 +20,9 @@ from tarn._carrying import (
 )
 from tarn._errors import Conflict
 from tarn._chunking import fill
-from tarn._lazy import MOST_IMPLICIT_BYTES, LazyArray, is_dasks, read_together
+from tarn._lazy import MOST_IMPLICIT_BYTES, LazyArray, read_together
 from tarn._origins import natives, refuse_two_instants
-from tarn._past_reads import PastRead, first_reads
+from tarn._past_reads import UNKNOWN, PastRead
 from tarn._staging import staged, wrap_writer
 from tarn._transactions import Computation, at_one_instant, begin_output, open_computation
 
@@ -46,11 +46,9 @@ def _read_into(computed: Sequence[xr.Variable]) -> None:
 
 def _mark_loaded(variables: Sequence[tuple[xr.Variable, Any]], reads: list[PastRead]) -> None:
     """Each comes with the data that it had. A formula may have had older values in it."""
-    firsts = [first_reads().get(one.name, one) for one in reads]
     for variable, data in variables if reads else ():
         if isinstance(variable._data, np.ndarray) and not isinstance(data, np.ndarray):
-            is_mixed = (isinstance(data, LazyArray) or is_dasks(data)) and has_programs_values(data)
-            mark(variable, firsts if is_mixed else reads)
+            mark(variable, [*reads, UNKNOWN] if has_programs_values(data) else reads)
 
 
 def _loading(method: Callable[..., Any]) -> Callable[..., Any]:
@@ -75,7 +73,6 @@ def _loading(method: Callable[..., Any]) -> Callable[..., Any]:
 
         def load() -> Any:
             if is_outermost and (computation := open_computation()):
-                computation.marks_result = True
                 computations.append(computation)
             unload()
             _note_origins(self)

@@ -20,7 +20,7 @@ from typing import Any, TypeVar
 from tarn import _native
 from tarn._errors import Conflict, Error, OutcomeUnknown
 from tarn._origins import Origin
-from tarn._past_reads import PastRead, first_reads, past_reads_of, remember
+from tarn._past_reads import PastRead, next_tick, note_reads, note_refusal
 
 T = TypeVar("T")
 MOST_TRIES = 4  # Only a fault can make one fail that has its arrays locked.
@@ -93,8 +93,6 @@ class Computation:
         self.gives_origins = False
         self.given: list[Origin] = []  # Those of its operands.
         self.copied: dict[int, Origin] = {}  # Those of the engine's copies that it has used.
-        self.marks_result = False  # With them. Otherwise its thread must remember them.
-        self.first_reads = first_reads()  # Its chunks may be read on other threads.
         self.past_reads: list[PastRead] = []  # Its own, once it has ended.
         self.undo = contextlib.ExitStack()  # What is taken back before another try.
         self.staged: dict[int, Any] = {}  # As in tarn._graphs.local_graphs.
@@ -248,7 +246,7 @@ def _wrap_pools() -> None:
 
 @contextlib.contextmanager
 def new_step(made: _native.Unpublished) -> Iterator[Step]:
-    step = Step(made)
+    step, began = Step(made), next_tick()
     try:
         _wrap_threads()
         _wrap_pools()
@@ -257,6 +255,10 @@ def new_step(made: _native.Unpublished) -> Iterator[Step]:
             yield step
         for call in step.once_saved if step.is_saved else []:
             call()
+    except Conflict:
+        for one in step.reads.origins():
+            note_refusal(one.name, since=began)
+        raise
     finally:
         _open_steps.discard(step)
         step.has_ended.set()
@@ -280,6 +282,10 @@ def _sets_with(computation: Computation | None) -> list[_native.ReadSet]:
 def _open_save() -> Computation | None:
     computation = _computation.get()
     return computation if computation and computation.saves else None
+
+
+def is_saving() -> bool:
+    return _open_save() is not None
 
 
 def readers() -> list[_native.ReadSet]:
@@ -358,15 +364,13 @@ def at_one_instant(
     computation.gives_origins = resting_on is not None
 
     def confirmed() -> T:
+        began = next_tick()
         with _explained(computation.reads, Error if resting_on else Exception):
             result = work()
         if not computation.has_read:
             return result
         computation.reads.confirm()
-        if not own_step():  # A step checks its own reads.
-            computation.past_reads = past_reads_of(computation.reads.origins())
-        if not computation.marks_result:
-            remember(computation.past_reads)
+        computation.past_reads = note_reads(computation.reads.origins(), began)
         return resting_on(result, computation.reads) if resting_on else result
 
     return _run(computation, confirmed)

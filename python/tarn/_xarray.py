@@ -20,9 +20,9 @@ from tarn._attributes import attributes_of, numbers_of
 from tarn._engine_cache import checksum_of_values
 from tarn._errors import Error
 from tarn._lazy import MOST_IMPLICIT_BYTES
-from tarn._past_reads import PastRead
+from tarn._past_reads import note_outdated
 from tarn._stored_times import refuse_missing_dates, with_plain_zone
-from tarn._transactions import as_chunk, at_one_instant, is_called_for_chunk, open_computation
+from tarn._transactions import as_chunk, at_one_instant, is_called_for_chunk
 
 SCHEME = "tarn://"  # With it, xarray does not look for a file of that name when it makes chunks.
 # An array's values are decoded already, whatever its attributes say.
@@ -73,9 +73,8 @@ class FileLikeArray(BackendArray):
 
     def _noting_age(self, work: Callable[[], Any]) -> Any:
         """A newer handle hides from a replacement that these are not all the array's values."""
-        name, computation = self.opened_as[0], open_computation()
-        if computation and (self.array.name, len(self.array)) != self.opened_as:
-            computation.first_reads[name] = PastRead(name, None)
+        if (self.array.name, len(self.array)) != self.opened_as:
+            note_outdated(self.opened_as[0])
         return work()
 
     def note_read(self) -> None:

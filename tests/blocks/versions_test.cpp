@@ -31,6 +31,29 @@ TEST_F(History, AFoldKeepsTheStampAndLaterWrites) {
   EXPECT_EQ(state.versions().to_fold(1, 0).size(), 1U);
 }
 
+TEST_F(History, OwnSessionsExcuseNoOtherWriteInAnyDrawnOrder) {
+  std::mt19937 draw(1);
+  const std::array<std::uint64_t, 2> own{1, 2};
+  std::vector<LogIndex> indices{0};
+  LogIndex last_by_another = 0;
+  LogIndex known_since = 0;
+  for (std::uint64_t sequence = 1; sequence < 400; ++sequence) {
+    const bool is_own = draw() % 4 != 0;
+    succeed(put(call(sequence, is_own ? own[draw() % 2] : 3 + draw() % 100), draw() % 3, sequence));
+    indices.push_back(state.applied());
+    if (!is_own) last_by_another = state.applied();
+    if (sequence % 190 == 0) {
+      restart();
+      known_since = state.applied();
+    }
+    for (const LogIndex since : indices) {
+      Claim whole = claim(since, 0);
+      whole.blocks[kArray].add(0, 3);
+      ASSERT_EQ(state.validate(whole, own).ok(), since >= std::max(last_by_another, known_since));
+    }
+  }
+}
+
 TEST_F(History, ABlockThatWasGivenUpTakesNoOthersTurnToBeFolded) {
   succeed(put(call(1), 0, 10));
   succeed(Fold{kArray, 0, std::nullopt, state.applied(), blobs::given_up(call(1, 9))});

@@ -2,10 +2,12 @@
 
 import contextlib
 import copy
+import functools
+import multiprocessing
 import pickle
 import sys
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from typing import Any
 
 import numpy as np
@@ -28,6 +30,15 @@ def stored() -> str:
 def rival(change: Callable[..., Any], *arguments: Any) -> Any:
     with ThreadPoolExecutor() as pool:
         return pool.submit(change, *arguments).result()
+
+
+@functools.cache
+def _other_process() -> ProcessPoolExecutor:
+    return ProcessPoolExecutor(1, multiprocessing.get_context("spawn"))
+
+
+def other_program(change: Callable[..., Any], *arguments: Any) -> Any:
+    return _other_process().submit(change, *arguments).result()
 
 
 def write(name: str) -> None:
@@ -103,6 +114,10 @@ def test_a_replacement_drops_no_write(kind: str, source: Any) -> None:
             tarn.save(result, name, mode="w")
     assert tarn.open(name)[0, 0] == 9
     tarn.save(FORMULAS[kind](source(name)), name, mode="w")
+
+
+def change(kind: str, name: str) -> None:
+    CHANGES[kind](name)
 
 
 CHANGES: dict[str, Callable[[str], object]] = {

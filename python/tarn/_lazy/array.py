@@ -18,8 +18,7 @@ from tarn._lazy.tracing import traced
 from tarn._lazy.aliases import Aliased, Step
 from tarn._lent_copies import check_lent_copies, lend
 from tarn._native import Expression
-from tarn._origins import marks_of, natives, origins_of, owner_of
-from tarn._past_reads import remember
+from tarn._origins import natives, origins_of, owner_of
 from tarn._selection import BY_ARRAYS, Selection
 from tarn._sources import unmasked
 from tarn._transactions import as_programs_own, at_one_instant, unremembered
@@ -483,7 +482,6 @@ def lazy(value: Any) -> LazyArray:
         distinct = times.microseconds_of(np.asarray(distinct))
     doubles = np.ascontiguousarray(distinct, np.float64)
     values = Expression.of_values(stored, distinct.shape, doubles)
-    remember(marks_of([owner_of(given)]))  # A formula carries no past reads.
     values = values.with_origins(natives(origins_of([owner_of(given)])))
     array = broadcast_to(LazyArray(values, given.dtype), given.shape)
     return array.laid_out([stride // given.itemsize for stride in given.strides])

@@ -25,6 +25,54 @@ bool seems_down(store::Cluster& cluster, GroupId group) {
   return std::ranges::count_if(catalog::replicas_of(cluster.map(), group), is_silent) >= 2;
 }
 
+// Those that were waited for in vain, and have not answered since. Only the client's thread uses
+// it.
+std::set<GroupId>& silent_groups() {
+  static auto& silent = *new std::set<GroupId>;
+  return silent;
+}
+
+// Leaves out the groups that fail, or don't answer soon.
+template <class Request>
+auto quick_replies(const std::vector<Request>& requests) {
+  using Replies = std::map<GroupId, typename Request::Reply>;
+  static constexpr auto kPatience = std::chrono::seconds(2);
+  static constexpr std::array kGlances{std::chrono::milliseconds(200),
+                                       std::chrono::milliseconds(400),
+                                       std::chrono::milliseconds(800)};
+  const auto ask_groups = [&requests](store::Client& store, Done<Replies> done) {
+    const auto waiter = std::make_shared<Done<Replies>>(std::move(done));
+    const auto replies = std::make_shared<Replies>();
+    const auto end = [waiter, replies] {
+      if (*waiter) std::exchange(*waiter, nullptr)(std::move(*replies));
+    };
+    const auto awaited = std::make_shared<std::set<GroupId>>();
+    for (const Request& request : requests) {
+      const GroupId group = request.group;
+      if (!silent_groups().contains(group)) awaited->insert(group);
+      store.cluster().call(request, [=](const Result<typename Request::Reply>& reply) {
+        if (reply.ok()) silent_groups().erase(group);
+        if (reply.ok() && *waiter) replies->emplace(group, *reply);
+        awaited->erase(group);
+        if (awaited->empty()) end();
+      });
+    }
+    const auto glance = [&cluster = store.cluster(), awaited, end] {
+      std::erase_if(*awaited, [&](GroupId group) {
+        return seems_down(cluster, group) && silent_groups().insert(group).second;
+      });
+      if (awaited->empty()) end();
+    };
+    for (const auto delay : kGlances) store.cluster().scheduler().after(delay, glance);
+    store.cluster().scheduler().after(kPatience, [awaited, end] {
+      silent_groups().merge(*awaited);
+      end();
+    });
+  };
+  if (requests.empty()) return Replies();
+  return checked(kCheckingOrigins, program(kCheckingOrigins).connection->ask<Replies>(ask_groups));
+}
+
 bool held_at_instant_of(const Origin& pivot, Origin& other) {
   if (other.outset == pivot.outset || other.state == pivot.state) return true;
   if (other.held_from > pivot.outset->tick) {
@@ -42,43 +90,13 @@ std::uint64_t next_tick() {
 }
 
 std::shared_ptr<const Outset> Outset::now() {
-  static constexpr auto kPatience = std::chrono::seconds(2);
-  static constexpr std::array kGlances{std::chrono::milliseconds(200),
-                                       std::chrono::milliseconds(400),
-                                       std::chrono::milliseconds(800)};
-  const auto outset = std::make_shared<Outset>(Outset{next_tick()});
-  const auto ask_groups = [outset](store::Client& store, Done<> done) {
-    const auto waiter = std::make_shared<Done<>>(std::move(done));
-    const auto end = [waiter] {
-      if (*waiter) std::exchange(*waiter, nullptr)(Nothing{});
-    };
-    // Those that were waited for in vain, and have not answered since. Only this thread uses it.
-    static auto& silent = *new std::set<GroupId>;
-    const auto awaited = std::make_shared<std::set<GroupId>>();
-    const catalog::GroupRange tier = store.map().last_tier();
-    for (std::uint32_t k = tier.first; k < tier.end(); ++k) {
-      const GroupId group{k};
-      if (!silent.contains(group)) awaited->insert(group);
-      store.cluster().call(blocks::WasApplied{group}, [=](const Result<blocks::NameRecord>& reply) {
-        if (reply.ok()) silent.erase(group);
-        if (reply.ok() && *waiter) outset->applied[group] = reply->as_of - 1;
-        awaited->erase(group);
-        if (awaited->empty()) end();
-      });
-    }
-    const auto glance = [&cluster = store.cluster(), awaited, end] {
-      std::erase_if(*awaited, [&](GroupId group) {
-        return seems_down(cluster, group) && silent.insert(group).second;
-      });
-      if (awaited->empty()) end();
-    };
-    for (const auto delay : kGlances) store.cluster().scheduler().after(delay, glance);
-    store.cluster().scheduler().after(kPatience, [awaited, end] {
-      silent.merge(*awaited);
-      end();
-    });
-  };
-  checked(kCheckingOrigins, program(kCheckingOrigins).connection->ask(ask_groups));
+  const std::uint64_t tick = next_tick();
+  const catalog::GroupRange tier = program(kCheckingOrigins).connection->map()->last_tier();
+  std::vector<blocks::WasApplied> requests;
+  for (std::uint32_t k = tier.first; k < tier.end(); ++k) requests.push_back({GroupId{k}});
+  const auto outset = std::make_shared<Outset>(Outset{tick});
+  for (const auto& [group, reply] : quick_replies(requests))
+    outset->applied[group] = reply.as_of - 1;
   return outset;
 }
 
@@ -93,6 +111,43 @@ bool Outset::follows(const std::vector<Unwritten>& claims) const {
     // A claim's indices may be those of other arrays' writes.
     return !is_later || all_hold({std::make_shared<store::Unchanged>(std::move(earlier))});
   });
+}
+
+std::shared_ptr<Origin> Origin::glance(const SourceArray& array) {
+  loops::Program& running = program(kCheckingOrigins);
+  const auto claim = std::make_shared<store::Unchanged>();
+  if (const auto known = running.arrays.find(array.slot))
+    for (const GroupId group : known->groups) claim->since[group] = 0;
+  *claim = store::inherited(std::move(*claim), *running.connection->map());
+  std::vector<blocks::Observe> requests;
+  for (const auto& [group, index] : claim->since) requests.push_back({group, {array.id}});
+  for (const auto& [group, seen] : quick_replies(requests)) claim->since[group] = seen.changed;
+  // NOLINTNEXTLINE(modernize-make-shared): it takes no braces.
+  return std::shared_ptr<Origin>(new Origin{array, {claim}});
+}
+
+// In a group that a claim doesn't name, the array had no blocks, and so any write is later.
+bool Origin::has_only_own_writes(const Origin& now) const {
+  if (now.claims.empty()) return true;
+  const auto& connection = program(kCheckingOrigins).connection;
+  const auto ask_groups = [&](store::Client& store, Done<> done) {
+    std::map<GroupId, LogIndex> earliest;
+    for (const Unwritten& claim : claims) {
+      for (const auto& [group, index] : store::inherited(*claim, store.map()).since)
+        if (!earliest.contains(group) || index < earliest[group]) earliest[group] = index;
+    }
+    const store::Unchanged whole = store::inherited(*now.claims.front(), store.map());
+    std::vector<blocks::Validate> requests;
+    for (const auto& [group, index] : whole.since)
+      requests.push_back({group, {earliest[group], whole.blocks}, store.cluster().own_sessions()});
+    store.cluster().call_all(requests,
+                             store::ignoring_value<std::vector<Nothing>>(std::move(done)));
+  };
+  Status status = connection->ask(ask_groups).status();
+  while (status.code == Code::kSplit) status = connection->ask(ask_groups).status();
+  if (status.code != Code::kConflict && status.code != Code::kNotFound)
+    check(kCheckingOrigins, status);
+  return status.ok();
 }
 
 bool Origin::is_unchanged() {

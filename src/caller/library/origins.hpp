@@ -52,7 +52,12 @@ struct Origin {
   std::atomic<std::uint64_t> held_from = ended;  // The array was so for reads with this outset.
   std::shared_ptr<Origin> next;                  // It may be read only once this one is waived.
 
+  // The array as it is now, for a read that makes no claim. It doesn't wait long for any group.
+  static std::shared_ptr<Origin> glance(const SourceArray& array);
+
   bool is_unchanged();
+  // Whether only this program has written the array since. `now` is a later origin of it.
+  bool has_only_own_writes(const Origin& now) const;
   // Whether all the array's groups answer. It doesn't wait long.
   bool can_be_checked() const;
   // Waives it for `next`. Only its own thread has written the array, which is `now` so.

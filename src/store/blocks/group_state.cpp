@@ -322,9 +322,11 @@ Status GroupState::check_usable(const BlockSets& blocks) const {
   return {};
 }
 
-Status GroupState::validate(const Claim& claim) const {
+Status GroupState::validate(const Claim& claim, std::span<const std::uint64_t> own_sessions) const {
   if (Status usable = check_usable(claim.blocks); !usable.ok()) return usable;
-  return holds(claim) ? Status{} : status_of(Fate::kAborted);
+  const bool is_own = !own_sessions.empty() && !is_lost(claim.since) &&
+                      versions_.are_only_writers(own_sessions, claim);
+  return is_own || holds(claim) ? Status{} : status_of(Fate::kAborted);
 }
 
 std::vector<BlobId> GroupState::blobs_in_use() const {

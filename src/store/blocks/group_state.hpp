@@ -51,7 +51,7 @@ class GroupState {
   // That, or kDenied if it is in doubt.
   Status check_usable(ArrayId array) const;
   // Those, or kConflict.
-  Status validate(const Claim& claim) const;
+  Status validate(const Claim& claim, std::span<const std::uint64_t> own_sessions = {}) const;
   // Whether no later entry can add a reference to the call's blobs that are unreferenced now.
   bool is_closed(const CallId& call) const { return calls_.find(call).has_value(); }
 

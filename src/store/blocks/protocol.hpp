@@ -144,7 +144,9 @@ struct Validate {
   using Reply = Nothing;
   GroupId group{};
   Claim claim;
-  TARN_FIELDS(group, claim)
+  // It also succeeds if the replica knows that only these have changed the claim's arrays.
+  std::vector<std::uint64_t> own_sessions;
+  TARN_FIELDS(group, claim, own_sessions)
 };
 
 // Logs one batch of a transaction's writes, whose blobs are its own and durable. The first batch to

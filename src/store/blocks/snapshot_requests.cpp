@@ -203,8 +203,9 @@ void answer(Replica& replica, Read request, Done<Read::Reply> done) {
 void answer(Replica& replica, Validate request, Done<> done) {
   BlockSets blocks = request.claim.blocks;
   replica.read(std::move(blocks),
-               [&replica, claim = std::move(request.claim), done = std::move(done)](Status status) {
-                 if (status.ok()) status = replica.state().validate(claim);
+               [&replica, asked = std::move(request), done = std::move(done)](Status status) {
+                 if (status.ok())
+                   status = replica.state().validate(asked.claim, asked.own_sessions);
                  status.ok() ? done(Nothing{}) : done(status);
                });
 }

@@ -12,6 +12,7 @@ namespace {
 constexpr std::size_t kFull = 1024;
 constexpr std::size_t kBlockToPatchRatio = 32;
 constexpr std::size_t kVersionsPerSlice = 1024;
+constexpr std::size_t kMostWriters = 32;
 
 bool is_among(std::span<const CallId> calls, const CallId& call) {
   return std::find(calls.begin(), calls.end(), call) != calls.end();
@@ -40,11 +41,20 @@ void Versions::patch(BlockKey key, const codec::BlockShape& shape, const Patch& 
   count_patch(key, block);
 }
 
+void Versions::Array::note_writer(const Change& change) {
+  const LogIndex last = by_change.empty() ? 0 : by_change.rbegin()->first;
+  if (last > (writers.empty() ? 0 : writers.back().second)) writers = {{0, last}};
+  std::erase_if(writers, [&](const auto& one) { return one.first == change.stamp.session; });
+  writers.emplace_back(change.stamp.session, change.index);
+  if (writers.size() > kMostWriters) writers.erase(writers.begin())->first = 0;
+}
+
 Versions::Block& Versions::begin_change(BlockKey key, const Change& change) {
   Array& array = arrays_[key.array];
   Block& block = array.blocks[key.block];
   if (block.changed == change.index) return block;
 
+  array.note_writer(change);
   if (block.first_written == 0) {
     block.first_written = change.index;
   } else {
@@ -164,7 +174,7 @@ bool Versions::holds(const Claim& claim) const {
   for (const auto& [id, claimed] : claim.blocks) {
     const auto array = arrays_.find(id);
     if (array == arrays_.end()) continue;
-    const auto& [blocks, by_change] = array->second;
+    const auto& [blocks, by_change, writers] = array->second;
     const auto first =
         by_change.upper_bound({claim.since, std::numeric_limits<BlockNumber>::max()});
     for (auto change = first; change != by_change.end(); ++change) {
@@ -175,6 +185,19 @@ bool Versions::holds(const Claim& claim) const {
     }
   }
   return true;
+}
+
+bool Versions::are_only_writers(std::span<const std::uint64_t> sessions, const Claim& claim) const {
+  const auto is_harmless = [&](const auto& writer) {
+    return writer.second <= claim.since || std::ranges::count(sessions, writer.first) > 0;
+  };
+  return std::ranges::all_of(claim.blocks, [&](const auto& claimed) {
+    const LogIndex last = last_changed(claimed.first);
+    if (last <= claim.since) return true;
+    const auto& writers = arrays_.at(claimed.first).writers;
+    return !writers.empty() && writers.back().second == last &&
+           std::ranges::all_of(writers, is_harmless);
+  });
 }
 
 std::size_t Versions::fullness(const Block& block) const {

@@ -123,6 +123,9 @@ class Versions {
   LogIndex last_changed(ArrayId array, std::span<const CallId> ignored = {}) const;
   // Takes time in proportion to the number of blocks changed since the claim's index.
   bool holds(const Claim& claim) const;
+  // Whether it is known that only these sessions have changed the claim's arrays since its index.
+  // Replicas know more or less, so no entry's effect may depend on this.
+  bool are_only_writers(std::span<const std::uint64_t> sessions, const Claim& claim) const;
   // Up to `count` blocks that are due for folding, the fullest first.
   std::vector<BlockKey> to_fold(std::size_t count, std::size_t patch_budget) const;
   std::size_t patched_elements() const { return patched_elements_; }
@@ -150,6 +153,11 @@ class Versions {
   struct Array {
     std::map<BlockNumber, Block> blocks;
     absl::btree_set<std::pair<LogIndex, BlockNumber>> by_change;
+    // The last changes of the latest few sessions, oldest first. Session 0 stands for any others.
+    // They are not saved.
+    std::vector<std::pair<std::uint64_t, LogIndex>> writers;
+
+    void note_writer(const Change& change);
   };
   struct Superseded {
     Version version;

@@ -29,6 +29,8 @@ class Cluster {
   // The later of this machine's time and a node's. Groups refuse a session that seems to have been
   // born when expired ones were, as it would by a clock that is a day slow.
   std::uint32_t unix_seconds();
+  // The latest of those under which this client has made calls.
+  std::vector<std::uint64_t>& own_sessions() { return own_sessions_; }
 
   void connect(Done<> done) { ask_seeds(0, {}, std::move(done)); }
   void refresh_map(Done<> done);
@@ -111,6 +113,7 @@ class Cluster {
   Link link_;
   catalog::MapCache cache_;
   blocks::Router router_;
+  std::vector<std::uint64_t> own_sessions_;
   Time next_map_check_{};
   std::pair<std::uint32_t, Time> node_time_;  // A node's wall clock, and when it was heard.
   std::map<catalog::RoomFor, std::vector<std::function<void(bool)>>> awaiting_room_;

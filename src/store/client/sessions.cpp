@@ -7,6 +7,7 @@ namespace tarn::store {
 namespace {
 
 constexpr std::int64_t kSessionSeconds = std::int64_t{60} * 60;
+constexpr std::size_t kMostRemembered = 256;
 
 }  // namespace
 
@@ -19,7 +20,11 @@ CallId Sessions::open(GroupId group) {
   while (current_ == 0) current_ = cluster_.scheduler().random();
   const UserNumber user = cluster_.map().number_of(cluster_.options().user);
   const Session fresh{now_s, std::uint64_t{number(user)} << kSequenceBits};
-  Session& session = sessions_.try_emplace(current_, fresh).first->second;
+  const auto [place, is_new] = sessions_.try_emplace(current_, fresh);
+  std::vector<std::uint64_t>& own = cluster_.own_sessions();
+  if (is_new) own.push_back(current_);
+  if (own.size() > kMostRemembered) own.erase(own.begin());
+  Session& session = place->second;
   session.open.insert(++session.last_sequence);
   return {current_, session.last_sequence, session.born_s, group};
 }

@@ -1,6 +1,5 @@
 """A lone program's replacement doesn't conflict with what its own threads have written."""
 
-# Open bug: expected to fail.
 from rig import Cluster, undecided, verdict
 
 done = Cluster().python(

@@ -1,6 +1,5 @@
 """A replacement by loaded values that have been through Dask or pickle drops no other program's write."""
 
-# Open bug: expected to fail.
 from rig import Cluster, undecided, verdict
 
 done = Cluster().python(

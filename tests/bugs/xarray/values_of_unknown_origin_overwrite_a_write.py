@@ -1,6 +1,5 @@
 """A replacement drops no other program's write, even if nothing says where its values are from."""
 
-# Open bug: expected to fail.
 
 from _user_script import script
 from rig import Cluster, verdict
