@@ -48,7 +48,7 @@ def _mark_loaded(variables: Sequence[tuple[xr.Variable, Any]], reads: list[PastR
     """Each comes with the data that it had. A formula may have had older values in it."""
     for variable, data in variables if reads else ():
         if isinstance(variable._data, np.ndarray) and not isinstance(data, np.ndarray):
-            mark(variable, [*reads, UNKNOWN] if has_programs_values(data) else reads)
+            mark(variable, reads + [UNKNOWN] * has_programs_values(data))
 
 
 def _loading(method: Callable[..., Any]) -> Callable[..., Any]:

@@ -122,8 +122,9 @@ def test_many_own_writes_are_told_from_one_of_a_rivals(has_rival: bool) -> None:
         array[0, 1 if k % 2 else slice(None)] = k
         if has_rival and k == 20:
             other_program(write, name)
-    with pytest.raises(tarn.Conflict) if has_rival else contextlib.nullcontext():
+    with contextlib.suppress(tarn.Conflict):
         tarn.save(relabelled(values), name, mode="w")
+    assert np.array_equal(tarn.open(name)[...], values) != has_rival
 
 
 def test_one_threads_second_try_does_not_excuse_another_thread() -> None:

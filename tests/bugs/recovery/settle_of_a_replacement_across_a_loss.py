@@ -13,7 +13,7 @@ name, row = f"{kind}{k}", np.ones((1, 4 + k), "int64")
 a = tarn.create(name, row.shape, "int64", growing=True).append(row)
 new = xr.DataArray(np.full((2, 4 + k), 7), dims=("y", "x")); tarn.save(new, name + "warm")
 print(flush=True), input()
-a[...], tarn.names()
+a._read(...), tarn.names()  # It connects, and gives the save no past read to check.
 ctypes.CDLL(None).cut_after(k % 100)
 try: tarn.save(new, name, mode="w")
 except tarn.OutcomeUnknown as error: print(error.id, flush=True)

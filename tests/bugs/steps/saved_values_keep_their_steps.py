@@ -59,7 +59,7 @@ for wanted, changes in ("held", {HOLDING!r}), ("fresh", {FRESH!r}):
     for k, change in enumerate(changes.strip().splitlines()):
         name = f"{{wanted[0]}}{{k}}"
         put(start)
-        before = old().load()
+        before = old().load() if "before" in change else None
         assert job() == "ran\\n"
         exec(change)
         if "saved before" not in job() or not tarn.forget_job(name) or job() != "ran\\n": wrong.append(change)
