@@ -7,4 +7,6 @@
 - **Tests:** `xarray/chained_assignment_is_lost` and `tests/python/test_arrays.py`.
 - **Cost:** a loop that edits its rows must copy them.
 - **Tried,** on paper: a subclass that counts references, as pandas does. Reads would no longer be plain arrays, and Python 3.14 counts differently.
-- **What stays:** `x = a[0]; x[1] = 5` and `np.copyto(a[0], 5)` change a copy. Neither can be told from a program that wants one, such as `f(a[0])` where `f` works in place.
+- **Later:** `np.copyto(a[0], 5)` raises too, and so does `x = a[0]; x[1] = 5` if its function or script never reads `x`.
+- **What stays:** a copy that is also read, or is in a notebook (`python/write_to_a_copy_that_is_also_read_is_lost`). That is the very text of a program that wants a copy,
+  as the manual promises. Read-only copies would break those, and views would write what they never meant to.

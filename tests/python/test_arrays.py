@@ -2,8 +2,10 @@
 
 import collections
 import pickle
+import runpy
 import warnings
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -155,12 +157,26 @@ def test_a_write_to_a_copy_that_is_thrown_away_is_refused() -> None:
         "(a[0]\n.fill(5))",
         "a[:2].T[0][1] = 5",
         "a[:].ravel()[0] = 5",
+        "import numpy as np; np.copyto(a[0], 5)",
+        "def f():\n x = a[0]\n x[1] = 5\nf()",
+        "def f():\n for k in range(3):\n  x = a[k, :2]\n  x[x < 0] = 0\n  x.fill(1)\nf()",
     ):
         with pytest.raises(TypeError, match="gives a copy"):
             exec(lost, {"a": a})
     for kept in "x = a[0]; x += 1; x[0] = a[0][1]", "a[0].copy()[1] = 5", "a[a[...] == 0] += 1":
         exec(kept, {"a": a})
+    for use in "a[0] = x", "return x", "g = lambda: x", "x[0] = x.sum()", "locals()", "x = [0]":
+        exec(f"def f():\n x = a[0]\n x[1] = 1\n {use}\nf()", {"a": a})
+    exec("import numpy as np\nx = a[0]\nx[1] = 5\nnp.copyto(x[:2], a[0, :2])", {"a": a})
     assert (a[...] == 1).all()
+
+
+def test_so_is_a_scripts_write_to_a_copy_that_it_never_reads(tmp_path: Path) -> None:
+    tarn.create(name := new_name(), (3, 4))
+    (script := tmp_path / "s.py").write_text(f"import tarn\nx = tarn.open({name!r})[0]\nx[1] = 5")
+    with pytest.raises(TypeError, match="gives a copy"):
+        runpy.run_path(str(script), run_name="__main__")
+    assert runpy.run_path(str(script))["x"][1] == 5
 
 
 def test_masked_rows_keep_their_masks_in_any_sequence() -> None:
