@@ -14,4 +14,4 @@
   question (`test_codes_beyond_float_limits_within_reach_are_not_data`).
 - **What no reader can tell:** two such files have the very bytes of sound ones with unpacked limits. One holds only a few codes, far from its limits
   and its type's ends, like an even field. The other has over 16 codes, and more of them than other values, like a wind that passes through zero.
-  To ask would refuse the sound files, so these need `--limits stored`.
+  To ask would refuse the sound files, so these need `--limits stored` (`files/codes_within_reach_of_float_limits_pass_for_data`).

@@ -136,6 +136,21 @@ def test_an_export_that_was_blanked_in_place(tmp_path: Path, is_old: bool) -> No
     np.testing.assert_array_equal(through(store, options="--blanked")[0].v, [1, np.nan])
 
 
+@pytest.mark.parametrize("version", [2, 3])
+def test_an_old_export_is_known_after_its_array_was_relabelled(
+    tmp_path: Path, version: int
+) -> None:
+    array, store = array_of(tmp_path, "v", {"v": ("x", [1.0], {})}), tmp_path / "a.zarr"
+    run(TARN, "export", array, store, "--zarr-version", version)
+    make_as_0_2_0(store)
+    file = store / "v" / (".zarray" if version == 2 else "zarr.json")
+    added: Any = {"dimension_separator": "."} if version == 2 else {"storage_transformers": []}
+    file.write_text(json.dumps(json.loads(file.read_text()) | added))  # As zarr-python writes it.
+    assert list(through(store)[0].v) == [1]
+    (store / "v" / ("0" if version == 2 else "c/0")).unlink()
+    assert "say --blanked" in refused(store)
+
+
 def test_an_old_export_is_known_without_its_consolidated_metadata(tmp_path: Path) -> None:
     store = tmp_path / "a.zarr"
     run(TARN, "export", array_of(tmp_path, "v", {"v": ("x", [1], {})}), store, "--zarr-version", 3)

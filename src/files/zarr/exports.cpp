@@ -1,5 +1,6 @@
 // Exports up to 0.2.0 have no kWholeKey, so they are known by the way in which they were written. A
-// program that changes their metadata writes it in its own way, and the store is then its own.
+// program that changes an array's metadata writes it in its own way. Once it has done so to the
+// root's copy too, the store is its own.
 #include "files/zarr/exports.hpp"
 
 namespace tarn::files::zarr {
@@ -65,6 +66,21 @@ bool has_own_keys(const Json& metadata, bool is_3) {
                       "zarr_format"});
 }
 
+// Whether the root's copy of its metadata is an export's, and says that it is stored as it is now.
+bool has_own_copy(const Store& store, const Path& folder, const Json& metadata, bool is_3) {
+  const Path root = folder.parent_path();
+  const Json all = consolidated(store, root, is_3);
+  const std::string key = folder.filename().string() + (is_3 ? "" : "/.zarray");
+  if (!all.contains(key) || !has_own_keys(all.at(key), is_3)) return false;
+  const auto is_same = [&](const char* name) {
+    return all.at(key).at(name) == metadata.value(name, Json());
+  };
+  return is_same("shape") && is_same(is_3 ? "chunk_grid" : "chunks") &&
+         (is_3 ? has_own_fill(metadata) && has_own_codecs(metadata)
+               : has_own_storage_2(metadata)) &&
+         has_own_style(store, root / (is_3 ? "zarr.json" : ".zmetadata"));
+}
+
 }  // namespace
 
 bool is_exported(const Store& store, const Path& folder, const Json& metadata,
@@ -78,8 +94,9 @@ bool is_exported(const Store& store, const Path& folder, const Json& metadata,
            (is_3 ? has_own_fill(metadata) && has_own_codecs(metadata)
                  : has_own_storage_2(metadata));
   }
-  if (!has_own_keys(metadata, is_3)) return false;
-  if (!is_3) return has_own_style(store, folder / ".zarray");
+  if (!is_3 && has_own_keys(metadata, is_3) && has_own_style(store, folder / ".zarray"))
+    return true;
+  if (!is_3 || !has_own_keys(metadata, is_3)) return has_own_copy(store, folder, metadata, is_3);
   if (!has_own_fill(metadata) || !has_sorted_keys(store, folder / "zarr.json")) return false;
   if (has_own_style(store, folder / "zarr.json")) return true;
   const Json all = consolidated(store, folder.parent_path(), is_3);
