@@ -30,9 +30,11 @@ Result<const detail::Kernel*> kernel_at(const CodeAddress& address) {
       find_module([&](const globals::Range& range) { return range.id == address.module; });
   if (module && address.offset < module->size())
     return reinterpret_cast<const detail::Kernel*>(module->begin + address.offset);
-  return fault(Code::kInvalid,
-               "the body is in a shared library that a node lacks, or has in another build. Link "
-               "that code into the program itself");
+  return fault(
+      Code::kInvalid,
+      "the body is in a shared library that a node lacks, or has in another build. Link "
+      "that code into the program itself. In Python, the library is Tarn's own, so install "
+      "the package from the very build that the nodes run");
 }
 
 }  // namespace tarn::worker

@@ -1,6 +1,5 @@
 """Python from another build of the same commit computes on a cluster, or is told what to install."""
 
-# Open bug: expected to fail.
 import re
 import shutil
 
