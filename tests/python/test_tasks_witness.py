@@ -26,9 +26,9 @@ from tarn._graphs import forks
 
 @pytest.fixture
 def package(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Any:
-    """It is installed, so only the program has this `gain`."""
+    """It is installed, and this `gain` is no option, so only the program has it."""
     (site := tmp_path / "site-packages").mkdir()
-    (site / f"{(name := 'p' + uuid.uuid4().hex)}.py").write_text("gain = 1")
+    (site / f"{(name := 'p' + uuid.uuid4().hex)}.py").write_text("gain = float(1)")
     monkeypatch.syspath_prepend(site)
     vars(module := importlib.import_module(name))["gain"] = 1.0002
     return module
@@ -189,3 +189,34 @@ def test_a_lock_that_the_fork_has_lost_holds_nothing_up() -> None:
 
     with locked.__defaults__[0]:  # type: ignore[index]
         assert dask.delayed(locked)().compute(scheduler=tarn.scheduler) == 1
+
+
+def test_a_pool_or_a_lock_that_the_fork_has_lost_hides_nothing(package: Any) -> None:
+    def pooled() -> Any:
+        if not hasattr(package, "pool"):
+            package.pool, package.lock = concurrent.futures.ThreadPoolExecutor(1), threading.Lock()
+        with package.lock:
+            return package.pool.submit(lambda: package.gain).result()
+
+    pooled()
+    with package.lock, refusal("pooled"):
+        dask.delayed(pooled)().compute(scheduler=tarn.scheduler)
+
+
+@pytest.mark.parametrize("end", [signal.pause, lambda: os._exit(1), lambda: None + 1])  # type: ignore
+def test_a_function_that_a_fork_cannot_run_is_named_and_hides_no_other(
+    package: Any, end: Any
+) -> None:
+    def stuck() -> None:
+        if package.gain != 1:
+            end()
+
+    def scaled() -> Any:
+        return package.gain
+
+    with pytest.warns(RuntimeWarning, match="^stuck .*could not be run"):
+        dask.delayed(stuck)().compute(scheduler=tarn.scheduler)
+    with refusal("scaled"):
+        dask.compute(
+            *(dask.delayed(one)() for one in (stuck, scaled, stuck)), scheduler=tarn.scheduler
+        )

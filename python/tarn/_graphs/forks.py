@@ -7,6 +7,7 @@ import gc
 import mmap
 import os
 import pickle
+import queue
 import select
 import signal
 import stat
@@ -15,6 +16,7 @@ import tempfile
 import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import dask
@@ -135,6 +137,20 @@ def _unshare_memory() -> None:
                 flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | MAP_FIXED
                 C.mmap(*place, mmap.PROT_READ | mmap.PROT_WRITE, flags, -1, ctypes.c_long(0))
                 ctypes.memmove(first, copy, len(copy))
+
+
+def revive() -> None:
+    """In a Fork. Frees the locks of the threads that it has lost, and lets pools start others."""
+    gc.unfreeze()
+    locks = type(threading.Lock()), type(threading.RLock())
+    for one in gc.get_objects():
+        if type(one) in locks:
+            one._at_fork_reinit()
+        elif type(one) is threading.Condition:
+            vars(one)["_waiters"].clear()
+        elif issubclass(type(one), ThreadPoolExecutor):
+            one._threads, one._work_queue = set(), queue.SimpleQueue()
+            one._idle_semaphore = threading.Semaphore(0)
 
 
 def confine(folder: str) -> None:

@@ -23,7 +23,7 @@ import numpy as np
 from tarn._array import Array
 from tarn._graphs import compiling
 from tarn._graphs.generators import Originals
-from tarn._graphs.interpreter import copying, pickling, remaking, world
+from tarn._graphs.interpreter import copying, options, pickling, remaking, world
 from tarn._graphs.interpreter.copying import ATOMS, Copier, Recipe, may_keep_state, space_of
 from tarn._graphs.own_code import OwnCode
 from tarn._lazy import LazyArray
@@ -32,6 +32,7 @@ Needed = list[tuple[int, str]]  # As world.Lacking gives them.
 
 MOST_UNASKED_BYTES = 4096
 MOST_SINGLE_MISSES = 2  # In one module. Then all of it is sent, but for large arrays.
+TEXTS, SETS = {str, bytes}, {set, frozenset}
 LARGE_BYTES = 1 << 20
 LEFT_OUT = "__builtins__ __loader__ __spec__ __warningregistry__ __path__".split()
 LOOKING_UP = {"getattr", "vars", "__dict__", "attrgetter", "getmembers"}
@@ -49,6 +50,12 @@ def _imports_in(code: types.CodeType) -> list[str]:
                 found.append(name := "." * level.argval + step.argval)
                 found += [name + "." * bool(step.argval) + part for part in parts.argval or ()]
     return found
+
+
+def _has_no_hooks(kind: type) -> bool:
+    hooks = {"__slots__", "__new__", "__getstate__", "__getnewargs__", "__getnewargs_ex__"}
+    hooks |= {"__getattribute__", "__setstate__"}
+    return all(one in remaking.tokens and hooks.isdisjoint(vars(one)) for one in kind.__mro__[:-1])
 
 
 def _is_large(value: object) -> bool:
@@ -79,6 +86,7 @@ class Sender(Copier):
         super().__init__(sending.own.modules, is_in_band)
         self.sending = sending
         self.generators: list[tuple[int, Any]] = []  # It fills as it pickles.
+        self._are_records: dict[type, bool] = {}
 
     def globals_for(self, function: types.FunctionType) -> dict[str, Any] | None:
         return function.__globals__ if self.sending.add_function(function) else None
@@ -105,6 +113,14 @@ class Sender(Copier):
                 f"be sent to the nodes ({error}). Make or open it within the task",
             )
 
+    def _is_record(self, value: Any) -> bool:
+        """Whether it is of a class that has been copied before, and its attributes are all of it."""
+        if (kind := type(value)) not in self._ordinary:
+            return False
+        if kind not in self._are_records:
+            self._are_records[kind] = _has_no_hooks(kind)
+        return self._are_records[kind]
+
     def _of_absent(self, value: object, why: str) -> copying.Reduction:
         self.is_stateful = True
         return world.stand_in_for(value), (TypeError(why),)
@@ -114,14 +130,33 @@ class _Scout(Sender):
     """Finds what is in the world."""
 
     def persistent_id(self, value: Any) -> int | None:
-        return 0 if self.sending.meet(value) else None
+        if (meet := self.sending.meet)(value):
+            return 0
+        # Small records may come by the thousand, and are quicker to list than to pickle.
+        if self._is_record(value) and not meet(space := vars(value)):
+            if ATOMS.issuperset(map(type, parts := [*space, *space.values()])):
+                self.sending.members.update((id(one), one) for one in parts if type(one) in TEXTS)
+                return 0
+        return None
 
 
 class _WorldCopier(Sender):
     keeps_layouts = True
 
+    def __init__(self, sending: "Sending") -> None:
+        super().__init__(sending)
+        self._special = {*sending.stand_ins, id(np.nan), id(math.nan)}
+
     def persistent_id(self, value: object) -> Recipe | None:
+        """It is called for every object, down to each number."""
+        if id(value) not in self._special and type(value) not in SETS:
+            return None
         return self.sending.stand_ins.get(id(value)) or self.stand_in_for(value)
+
+    def reducer_override(self, value: Any) -> Any:
+        if self._is_record(value):
+            return object.__new__, (type(value),), vars(value) or None
+        return super().reducer_override(value)
 
 
 class Sending:
@@ -246,8 +281,9 @@ class Sending:
                 scout.dump(self._waiting.pop())
                 scout.text.seek(0)
             self._waiting += [one for one in list(self._implied()) if id(one) not in self.members]
-        for one in list(self.members.values()):
-            if world.is_copied(one, scout, remaking.tokens):
+        classes = set(remaking.tokens)
+        for one in [one for one in self.members.values() if type(one) not in world.DATA]:
+            if world.is_copied(one, scout, classes):
                 self.number_of(one)
 
     def number_of(self, member: object) -> int:
@@ -277,8 +313,9 @@ class Sending:
             steps.append(Recipe(world.fill, space.live, home, present, list(absent.values())))
         return steps + [step for _, step in sorted(later, key=operator.itemgetter(0))]
 
-    def packed(self) -> bytes:
+    def packed(self, is_plain: bool) -> bytes:
         copier = _WorldCopier(self)
         copier.owners = self.members
-        contents = self._steps(), self.objects, copier.generators
+        wanted = {} if is_plain else options.of_program(self.own.installed)
+        contents = self._steps(), self.objects, copier.generators, wanted
         return bytes(pickling.pack(contents, bytearray, copier))

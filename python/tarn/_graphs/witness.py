@@ -2,7 +2,7 @@
 
 That finds what no rule foresees, such as an option of an installed package. The tasks share one
 process, as under Dask's own schedulers, so it also finds state that they would pass to each other.
-A difference counts only if the fork repeats itself. If the fork fails or stalls, nothing is known.
+A difference counts only if the fork repeats itself. A function that it can't run is named in a warning.
 """
 
 import contextlib
@@ -16,6 +16,7 @@ import random
 import shutil
 import time
 import uuid
+import warnings
 from collections.abc import Callable, Sequence
 from importlib.machinery import ExtensionFileLoader, SourceFileLoader
 from typing import Any, NamedTuple
@@ -98,6 +99,8 @@ class Witness(contextlib.ExitStack):
         super().__init__()
         self._tasks, self._sample, self._sending, self._seed = tasks, sample, sending, seed
         self._folder = os.path.join(min(packing.temporary_folders()), f"tarn-{uuid.uuid4().hex}")
+        self._unseen: list[int] = []  # These two change only in the fork.
+        self._revives = False
         self.places = [place for plan in sample.plans.values() for place in plan.places()]
         if self.places:
             self.callback(shutil.rmtree, self._folder, ignore_errors=True)
@@ -121,7 +124,9 @@ class Witness(contextlib.ExitStack):
                 plans[number].tasks, plans[number].places()[1::2], summaries[number].seconds
             )
         ]
-        if records and (found := self._fork.ask(records, math.inf, 2 * LEAST_SECONDS)):
+        answer = self._fork.ask(records, math.inf, 2 * LEAST_SECONDS) if records else (None, [])
+        found, unseen = answer or (None, [one.task for one in records])
+        if found:
             task, words = found
             names = list(dict.fromkeys(self._sample.names[task].values()))
             raise RuntimeError(
@@ -131,35 +136,67 @@ class Witness(contextlib.ExitStack):
                 f"what other tasks have left. Set that within the task, or pass it as an argument. "
                 f"If it is meant to differ, call dask.config.set({{{SETTING!r}: {names[:1]!r}}})"
             )
+        if unseen := [task for task in unseen if not self._sample.is_exempt(task)]:
+            names = sorted({name for task in unseen for name in self._sample.names[task].values()})
+            warnings.warn(
+                f"{' and '.join(names)} could not be run in a confined fork of your program, so "
+                f"nothing has checked the nodes' results against that. Compare a chunk with "
+                f'scheduler="sync". To skip the check, call dask.config.set({{{SETTING!r}: {names!r}}})',
+                RuntimeWarning,
+            )
         return [task for number in better for task in plans[number].tasks]
 
-    def _judge(self, records: list[Record]) -> tuple[int, str] | None:
-        """In the fork, which stays as it was. Its own forks run the tasks."""
-        seconds = [one.seconds for one in records]
-        limits = SECONDS_TO_COMPILE + 10 * sum(seconds), 1 + 2 * max(seconds)
+    def _judge(self, records: list[Record]) -> tuple[tuple[int, str] | None, list[int]]:
+        """In the fork, which stays as it was. Its own forks run the tasks. Also gives those of the
+        tasks that it could not run.
+        """
         found: Differences = {}
         began = first_end = time.monotonic()
         for count in range(1, MOST_RUNS + 1):
             is_last = count == MOST_RUNS or (count >= LEAST_RUNS and time.monotonic() > began + 1)
             if is_last:
                 time.sleep(max(first_end + LEAST_SECONDS - time.monotonic(), 0))
-            with forks.Fork(functools.partial(self._run, records)) as fork:
-                again = fork.ask(f"{self._folder}/{count}", *limits) or {}
+            again = self._run_in_fork(records)
             first_end = time.monotonic() if count == 1 else first_end
             found = {k: one for k, one in again.items() if count == 1 or found.get(k) == one}
             if is_last or not found:
                 break
-        return next(((task, words) for (task, _), (_, words) in found.items()), None)
+        first = next(((task, words) for (task, _), (_, words) in found.items()), None)
+        return first, self._unseen
+
+    def _run_in_fork(self, records: list[Record]) -> Differences:
+        """After a stall or a failure it tries once more, and then goes on without that function."""
+        seconds, names = [one.seconds for one in records], self._sample.names
+        limits = SECONDS_TO_COMPILE + 10 * sum(seconds), 1 + 2 * max(seconds)
+        while left := [one for one in records if one.task not in self._unseen]:
+            folder = f"{self._folder}/{uuid.uuid4().hex}"
+            with forks.Fork(functools.partial(self._run, left)) as fork:
+                if (found := fork.ask(folder, *limits)) is not None:
+                    return found
+            if self._revives:
+                stalled = names[left[os.path.getsize(f"{folder}.progress") - 1].task]
+                for _, own in itertools.groupby(left, lambda one: one.bundle):
+                    tasks = (one.task for one in own)  # Its later ones may need what it leaves.
+                    self._unseen += itertools.dropwhile(lambda k: names[k] != stalled, tasks)
+            self._revives = True
+        return {}
 
     def _run(self, records: list[Record], folder: str) -> Differences:
+        os.makedirs(self._folder, 0o700, exist_ok=True)
+        # Its size says which task has begun.
+        progress = os.open(f"{folder}.progress", os.O_WRONLY | os.O_CREAT)
+        numbers = {one.task: k for k, one in enumerate(records)}
+        if self._revives:
+            forks.revive()
         forks.confine(folder)
         _do_as_nodes_do(self._seed)
         found: Differences = {}
         for number, own in itertools.groupby(records, lambda one: one.bundle):
             chance.seed(number)
             values: dict[int, Any] = {}
-            with contextlib.suppress(Exception):
+            with contextlib.suppress(*ERRORS_OF_TASKS):
                 for record in own:
+                    os.pwrite(progress, b".", numbers[record.task])
                     values[record.task] = self._run_task(record, values, found)
         return found
 

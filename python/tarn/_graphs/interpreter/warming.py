@@ -20,6 +20,7 @@ from .chance import chance
 from .confinement import WORKERS_FOLDER
 from .first_code import first_code, is_a_librarys
 from .leftovers import leftovers
+from .options import options
 
 # A function's address and type, and its constants with the call that compiles it.
 Compiled = tuple[int, str, bytes]
@@ -95,6 +96,8 @@ class Imports:
                 finally:
                     self._depth -= 1
                 suit_to_confinement(module)
+            if not self._depth:
+                options.apply()
             if is_repeatable:
                 self.noted.append(name)
                 self._usual = self._surroundings()

@@ -19,6 +19,7 @@ from .copying import ATOMS, CACHED, Copier, Recipe, is_unique, space_of
 
 PART = 0
 MOST_LISTED_PARTS = 100
+DATA = {*ATOMS, dict, list, tuple}
 SPECIAL_METHODS = """getattribute setattr delattr getitem setitem delitem bool len iter next
     contains hash eq ne lt le gt ge str repr format index int float complex bytes fspath enter exit
     neg pos abs invert round dir instancecheck subclasscheck""".split()
@@ -147,9 +148,13 @@ class _Print(NamedTuple):
 
 def _print_of(constant: object) -> _Print:
     """A small one is quicker to list than to pickle."""
-    parts, sizes, within = list[Any]([space_of(constant)]), list[int](), list[int]()
+    parts: list[Any] = [space_of(constant)]
+    sizes: list[int] = []
+    within: list[int] = []
     kind: Any = type(constant)
     is_small = _has_only_attributes(kind)
+    if is_small and ATOMS.issuperset(map(type, atoms := (*parts[0], *parts[0].values()))):
+        return _Print(tuple(map(id, atoms)), within, atoms)
     for one in parts:
         if (kind := type(one)) in ATOMS:
             continue
@@ -179,11 +184,12 @@ class World:
     def arrive(self, contents: Any) -> None:
         _, self.objects, self.generators = contents
         constants, copier = [], _OnNode(self.modules)
+        classes = set(remaking.is_finished)
         for number, one in enumerate(self.objects):
             is_module = type(one) is types.ModuleType and id(vars(one)) in self.spaces
             if is_module or id(one) in self.spaces:
                 self.numbers[id(one)] = number
-            elif is_copied(one, copier, remaking.is_finished):
+            elif is_copied(one, copier, classes):
                 self.numbers[id(one)] = number
                 constants += [] if is_code(one) else [one]
         self._prints = {id(one): _print_of(one) for one in constants}
