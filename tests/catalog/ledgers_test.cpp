@@ -76,6 +76,18 @@ class JobLedgers : public JobLedgersOfFormat7 {
   JobLedgers() { upgrade(); }
 };
 
+TEST_F(JobLedgersOfFormat7, AScratchArrayThatItsJobRemovedBeforeTheUpgradeMayBeRemade) {
+  const ArrayId total = make("total");
+  ASSERT_TRUE(edit(SaveStep{{"run/1", 0, {{total, ""}, {make("scratch"), ""}}}}).status.ok());
+  edit(Remove{"scratch"});
+  upgrade();
+  make("scratch");
+  accept_own("run");
+  EXPECT_EQ(save("run/1", total), Code::kInvalid);
+  edit(ChangeJob{Kind::kAccept, "run", false, 0, {{}, true, {{"scratch", false}}}});
+  EXPECT_EQ(save("run/1", total), Code::kExists);
+}
+
 // The question before it prepared may have had another answer.
 TEST_F(JobLedgers, TheDecisionChecksAgain) {
   const ArrayId a = make("a");

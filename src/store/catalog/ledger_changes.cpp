@@ -95,7 +95,9 @@ Status Ledgers::forget(const JobKey& key, bool is_prefix, const Present& present
 void Ledgers::accept_arrays(const std::string& user, Ledger& ledger, std::optional<Program> only,
                             const Cleared& cleared, const Present& present) const {
   const auto covers_leaving = [&](const std::string& name, const Listed& listed) {
-    if (cleared.contains(name) && (cleared.at(name) || listed.later.is_tidied)) return true;
+    // Format 7 didn't record who removed an array.
+    const bool may_be_tidied = listed.later.is_tidied || listed.later.left_by == Program::kUnknown;
+    if (cleared.contains(name) && (cleared.at(name) || may_be_tidied)) return true;
     return !only || listed.later.left_by == *only || listed.array == Ledger::kVacant ||
            listed.is_given_up(present.exists(resolved(listed)));
   };

@@ -147,7 +147,6 @@ void Calls::edit(catalog::Edit edit, Done<catalog::Outcome> done, const Unchange
 }
 
 void Calls::send_edit(const CallId& call, catalog::Edit edit, const Done<catalog::Outcome>& done) {
-  if (author_.drawn == 0) author_ = {call.session};
   const bool removes = std::holds_alternative<catalog::Remove>(edit);
   std::vector<ArrayId> replaced;
   if (const auto* publish = std::get_if<catalog::Publish>(&edit))
@@ -161,7 +160,7 @@ void Calls::send_edit(const CallId& call, catalog::Edit edit, const Done<catalog
   for (std::uint32_t group = 0; !replaced.empty() && group < cluster_.map().groups.size(); ++group)
     dispersal->groups.add(group);
   send_once(
-      catalog::Change{.call = call, .edit = std::move(edit), .author = author_},
+      catalog::Change{.call = call, .edit = std::move(edit), .author = author_of(call)},
       [=, this](const Result<catalog::Outcome>& outcome) {
         if (outcome.ok() && !outcome->status.ok()) return done(outcome->status);
         if (!outcome.ok() || (!removes && replaced.empty())) return done(outcome);

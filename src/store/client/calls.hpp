@@ -25,6 +25,10 @@ class Calls {
   // every group has dropped the array. Blocks in `reads` are held against writes meanwhile: see
   // "Replacing an array" in docs/internals/commit-protocol.md.
   void edit(catalog::Edit edit, Done<catalog::Outcome> done, const Unchanged& reads = {});
+  // For each of this client's edits, whoever sends it.
+  catalog::Change::Author author_of(const CallId& call) {
+    return author_.drawn != 0 ? author_ : author_ = {call.session};
+  }
 
  private:
   void send_edit(const CallId& call, catalog::Edit edit, const Done<catalog::Outcome>& done);

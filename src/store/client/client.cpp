@@ -76,7 +76,7 @@ struct Client::Parts {
   Replicas replicas{cluster};
   Locker locker{cluster, leases, background};
   Snapshots snapshots{cluster, leases, locker};
-  Committer committer{cluster, leases, background};
+  Committer committer{cluster, leases, background, calls};
 };
 
 Client::Client(net::Transport& transport, std::vector<NodeId> seeds, ClientOptions options)

@@ -163,7 +163,7 @@ void Committer::prepare(const AttemptPtr& attempt, const std::vector<blocks::Pre
 
 void Committer::decide_step(const AttemptPtr& attempt) {
   const catalog::Change request{attempt->id(), sessions_.oldest(attempt->id()),
-                                catalog::SaveStep{attempt->step}};
+                                catalog::SaveStep{attempt->step}, calls_.author_of(attempt->id())};
   cluster_.call(request, [this, attempt](const Result<catalog::Outcome>& outcome) {
     outcome.ok() ? conclude(attempt, outcome->status, true)
                  : decide_abort(attempt, outcome.status());

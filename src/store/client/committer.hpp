@@ -5,6 +5,7 @@
 #include <string>
 
 #include "store/client/background.hpp"
+#include "store/client/calls.hpp"
 #include "store/client/leases.hpp"
 #include "store/client/sessions.hpp"
 
@@ -12,8 +13,12 @@ namespace tarn::store {
 
 class Committer {
  public:
-  Committer(Cluster& cluster, Leases& leases, Background& background)
-      : cluster_(cluster), leases_(leases), background_(background), sessions_(cluster) {}
+  Committer(Cluster& cluster, Leases& leases, Background& background, Calls& calls)
+      : cluster_(cluster),
+        leases_(leases),
+        background_(background),
+        calls_(calls),
+        sessions_(cluster) {}
 
   // See Client.
   Transaction begin(GroupId home, std::string name);
@@ -39,6 +44,7 @@ class Committer {
   Cluster& cluster_;
   Leases& leases_;
   Background& background_;
+  Calls& calls_;
   Sessions sessions_;
   std::vector<blocks::Forget> to_forget_;
 };

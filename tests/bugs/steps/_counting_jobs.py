@@ -20,7 +20,7 @@ int main(int, char** words) try {
   auto scratch = total;
 #ifndef BEFORE_LEDGERS
   if (has("scratch")) {
-    tarn::remove_intermediate(folder + "scratch");
+    has("removes") ? tarn::remove(folder + "scratch") : tarn::remove_intermediate(folder + "scratch");
     scratch = get("scratch");
     tarn::accept_job(steps.substr(0, steps.size() - 1));
   }
@@ -34,6 +34,7 @@ int main(int, char** words) try {
       if (has("waits") && day + 1 == days) std::puts("busy"), std::fflush(stdout), std::getchar();
     });
   }
+  if (has("tidies")) tarn::remove(folder + "scratch");
   std::puts("done");
 } catch (const tarn::Error& error) { std::puts(error.what()); }
 """

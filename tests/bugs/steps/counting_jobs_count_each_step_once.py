@@ -74,6 +74,7 @@ class Job:
         self.total, self.is_cpp = self.folder + "total", draw.random() < 0.5
         habits = ["scratch"] * (not is_alone) if self.is_cpp else ["renames", "prepares"]
         self.habits = [one for one in habits if draw.random() < 0.6] + ["counts"]
+        self.habits += ["removes", "tidies"][: seed % 3] * self.is_cpp
         self.story, self.backups, self.copies = [], [], []
         self.first, self.days, self.has_written_late, self.may_throw = 0, 0, False, False
         self.make_inputs()
@@ -265,8 +266,8 @@ class Job:
         self.import_total(self.export())
 
     def deliver_other_rain(self) -> None:
-        if OLD_BIN and (has_ledgers or not self.is_cpp):
-            return  # That is the open bug of old_idle_step_is_skipped_on_new_data.
+        if OLD_BIN and not has_ledgers and not self.is_cpp:
+            return  # Release 0.5.0 left no trace of which of Python's steps wrote nothing.
         self.clear(self.folder + "rain")
         self.do("make", self.folder + "rain", 0, self.draw.choice([-1, 1]))
 
