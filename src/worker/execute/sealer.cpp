@@ -14,7 +14,10 @@ constexpr double kIntervalsAtRest = 8;
 // Until a loop has met a fault, a byte on tape must stand for this much of its time. The copy then
 // costs a few percent.
 constexpr double kLeastNsPerByte = 12;
-constexpr double kTimePerDiskTime = 30;  // Likewise for the disk, which all threads share.
+// Likewise for the disk, which all threads share, if a thread waits all the time. One that seldom
+// does has a disk with time to spare. Half a tape is of little use, as the rest needs most blocks.
+constexpr double kMostTimePerDiskTime = 30;
+constexpr double kLeastTimePerDiskTime = 3;
 
 }  // namespace
 
@@ -113,13 +116,21 @@ void Sealer::seal() {
   began_ns_ = now_ns;
   is_due_ = false;
   printed_ = printed;
-  const double least_ns =
-      kLeastNsPerByte + kTimePerDiskTime * launch_.threads() * launch_.pager().disk_ns_per_byte();
   was_noting_ = launch_.resumption().resumes() ||
                 launch_.message().policy.kind == placement::Policy::Kind::kRandom ||
-                static_cast<double>(tape_->bytes_so_far()) * least_ns < now_ns;
+                is_tape_cheap(now_ns);
   was_noting_ = was_noting_ && launch_.resumption().has_room();
   was_noting_ ? tape_->turn_on() : tape_->turn_off();
+}
+
+bool Sealer::is_tape_cheap(double now_ns) const {
+  const double waited =
+      static_cast<double>((history::Waiting::total - waited_before_).count()) / now_ns;
+  const double per_disk_time = std::clamp(kMostTimePerDiskTime * waited * waited,
+                                          kLeastTimePerDiskTime, kMostTimePerDiskTime);
+  const double least_ns =
+      kLeastNsPerByte + per_disk_time * launch_.threads() * launch_.pager().disk_ns_per_byte();
+  return static_cast<double>(tape_->bytes_so_far()) * least_ns < now_ns;
 }
 
 // If so, it seals them. Blocks that another thread has brought to hand are in the read log.

@@ -6,6 +6,7 @@
 // time.
 #pragma once
 
+#include "history/use.hpp"
 #include "worker/execute/cursor.hpp"
 #include "worker/partials.hpp"
 
@@ -39,11 +40,13 @@ class Sealer {
  private:
   void flush_words();
   void take_partials();
+  bool is_tape_cheap(double now_ns) const;
   bool is_all_on_tape(std::uint64_t printed);
   double interval_ns(double now_ns);
 
   ThreadScheduler& thread_;
   Launch& launch_;
+  const Duration waited_before_ = history::Waiting::total;
   Tape* tape_ = nullptr;
   double began_ns_ = 0;  // Since then it has been noting, or not. Both are ages of the launch.
   double due_ns_;
