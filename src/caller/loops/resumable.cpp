@@ -6,7 +6,9 @@ namespace tarn::loops {
 namespace {
 
 constexpr int kLossesInPlace = 2;
-constexpr std::uint64_t kLeastTriedNsPerDigestedByte = 2;  // At each home.
+// At each home. A digest takes about 5, and helps only if another loss follows.
+constexpr std::uint64_t kLeastTriedNsPerDigestedByte = 2;
+constexpr std::uint64_t kLeastAfterOneTry = 32;
 
 std::atomic<std::uint64_t> resumable_operations = 0;
 
@@ -26,19 +28,20 @@ void Resumable::note_rewritten(const std::set<ArrayId>& arrays, std::uint32_t st
   step == step_ ? rewritten_.insert(arrays.begin(), arrays.end()) : note_changed(arrays);
 }
 
-// A calm run takes no digests, so the first loss costs the work on such arrays, and no later one.
+// A calm run takes no digests, so the first loss or two cost the work on such arrays, and no later.
 worker::Outcome Resumable::digest_rewritten(WorkerGroup& workers, Digests& digests) {
   // With no launch, no worker is enrolled to ask. Every rewritten array then counts as changed.
   const bool has_workers = workers.next_launch() > 0;
+  const std::uint64_t least_ns =
+      tries_.next().number > 2 ? kLeastTriedNsPerDigestedByte : kLeastAfterOneTry;
   for (const workspace::ArraySpec& spec : workers.snapshot().spec().arrays) {
     if (!has_workers || !rewritten_.contains(spec.id)) continue;
     const workspace::OpenArray& array = *workers.snapshot().array(spec.slot);
     std::set<NodeId> homes;
     for (const GroupId group : array.layout.groups())
       if (workers.snapshot().index_of(group)) workers.homes().add_nodes_of(group, homes);
-    if (spec.is_transient() ||
-        std::cmp_greater(array.layout.size() * array.element_size * kLeastTriedNsPerDigestedByte,
-                         tried_for_.count() * homes.size())) {
+    if (spec.is_transient() || std::cmp_greater(array.layout.size() * array.element_size * least_ns,
+                                                tried_for_.count() * homes.size())) {
       note_changed({spec.id});
       continue;
     }
