@@ -113,7 +113,7 @@ The outline and the terms are in [internals/exchange](../docs/internals/exchange
 
 | work is | when |
 |---|---|
-| not sealed | Since the last seal, a body has printed, failed, used a file, written in place or carried a call's result. The reduction has the user's own operator. Or no fault has come yet, and the tape has grown by over 80 MB a second or a thirtieth of the disk's rate, or earlier loops' take an eighth of the memory. |
+| not sealed | Since the last seal, a body has printed, failed, used a file, written in place or carried a call's result. The reduction has the user's own operator. Or no fault has come yet, and the tape has grown by over 80 MB a second or [its part of the disk's rate](one-lost-machine.md#the-tape), or earlier loops' take an eighth of the memory. |
 | dropped | Its worker missed a try, in which others may have run its iterations (`placement/tries.hpp`). The step has filled a disk. Or an array that it read has changed. |
 
 Until a fault, a seal that is slow to come is [put off](#waiting-to-seal). After two losses a loop writes nothing in place, which is slower but can be sealed. An array that a replay has written again counts as changed, since bodies may read clocks. From the second loss on, the homes' hashes of it can
