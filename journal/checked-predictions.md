@@ -13,7 +13,7 @@ traced on 24 small nodes, one predicted 68 s for patches that ended, with the re
 | cause | how it showed | cure |
 |---|---|---|
 | The time to open a block was divided among the iterations that had started. A sum's first 4,096 wait while the earlier loop's increments are applied. | A sum of 6 blocks lent 4 to 5 million of its 12.6 million iterations, in nine runs of nine. The home must open the block for a borrower too. | Threads time their opening of blocks. It counts towards a worker's time left, shared by a whole block, and never towards what a loan would gain. |
-| An iteration's processor time was the whole process's, with its encoders and its answers to others. | By reading: it is what lifts a light iteration over the threshold for loans. | It is at most the time that the threads had outside opening. |
+| An iteration's processor time was the whole process's, with its encoders and its answers to others. | By reading: it is what lifts a light iteration over the threshold for loans. | Opening is taken off it, and it is at most the time that the threads had. |
 | A record's time was half the latest sample, however few records that had. A loop's last few wait for blocks, and the next loop's routes began from them. | One node's 539 µs a record, against a median of 22, had its blocks handed away. | Samples count by their length, in a geometric mean over about 0.1 s of work. |
 | Each late forecast had the routes chosen afresh for the whole loop, though most records had gone. | One loop's copies went from 11 to 74 to 218 in three plans. | Routes are chosen again only once some owner's demand has grown by half. |
 
@@ -56,6 +56,26 @@ Loops that should be lent, on four nodes with a core each, in seconds over six r
 | 2,000, of which one in 50 takes 15 ms | 0.18 to 0.23 | **0.22 to 0.24** |
 
 The last is the rule's cost: where a prediction often proves wrong by chance, some loans come a round later.
+
+## On 128 machines
+
+Beyond memory, in single runs on the same machines, minutes apart. Both gave the same lines. The second lacked the next section's rule.
+
+| | as 0.6.0 | checked |
+|---|---|---|
+| copies for lookups, columns and patches | 11,225, 3,892 and 10,807 | 358, 862 and 1,874 |
+| their bytes | 33.6 GB | 4.1 GB |
+| the two scattered steps | 43.5 s | 34.0 s |
+| lent of the sums of `hits` | 33.4 million | 5.8 million |
+| those sums | 3.7 s | 2.6 s |
+
+The fleet's speed changes by more than the steps' times differ, so only the counts are sure.
+
+## A worker that has started nothing
+
+Long iterations show only as a round in which none starts. At first any such round confirmed the last prediction, and that was wrong twice over. In `bench/placement`, nearly every loop of calls lent a third of one worker's
+iterations after 20 ms, while it waited for its first answers. And in three runs on 128 machines, one sum of `hits` in each was lent from a machine that had lost half of its cores. Such a round now counts only if a thread is in a body,
+and the worker has computed for half of it outside opening.
 
 ## Dense loops never waited for records
 
