@@ -69,13 +69,4 @@ void HomeTable::append(const HomeTable& tier) {
   main.insert(main.end(), tier.main.begin(), tier.main.end());
 }
 
-HomeTable HomeTable::with_moved(NodeId from, NodeId to) const {
-  HomeTable next = *this;
-  std::ranges::replace(next.main, from, to);
-  for (auto& [group, home] : next.apart)
-    if (home.node == from) home.node = to;
-  ++next.epoch;
-  return next;
-}
-
 }  // namespace tarn::placement

@@ -20,16 +20,14 @@ struct SliceHome {
 };
 
 // A slice's home holds its unsaved writes, serves its blocks and starts its iterations. A workspace
-// has one table at a time. Each change raises the epoch, and requests carry the epoch by which they
-// were addressed, so that a worker can refuse one that may have come to the wrong home.
+// has one table for as long as it lasts.
 struct HomeTable {
   // Each group's *main* home, by its number. Later groups go round again, so a table of one node
   // gives that node everything.
   std::vector<NodeId> main;
   // Slices that are at another home, in order of group. There are none in a calm cluster.
   std::vector<std::pair<GroupId, SliceHome>> apart;
-  std::uint32_t epoch = 0;
-  TARN_FIELDS(main, apart, epoch)
+  TARN_FIELDS(main, apart)
 
   bool operator==(const HomeTable&) const = default;
 
@@ -48,8 +46,6 @@ struct HomeTable {
 
   // Adds a later tier's groups, which that table numbers from 0.
   void append(const HomeTable& tier);
-  // The next epoch's table, in which `to` has all of `from`'s slices too.
-  HomeTable with_moved(NodeId from, NodeId to) const;
 };
 
 }  // namespace tarn::placement

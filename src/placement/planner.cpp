@@ -129,11 +129,6 @@ std::optional<Plan> Planner::answer(const LoadReport& load_report, double taken_
   return plan;
 }
 
-void Planner::lose(NodeId node) {
-  std::erase(loop_.nodes, node);
-  delivered_.reset();
-}
-
 std::optional<std::size_t> Planner::position_of(NodeId node) const {
   const auto found = std::ranges::lower_bound(loop_.nodes, node);
   if (found == loop_.nodes.end() || *found != node) return std::nullopt;

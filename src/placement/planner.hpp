@@ -46,8 +46,6 @@ class Planner {
 
   // Nothing once every iteration has ended. `taken_ns` is how long the load report took to gather.
   std::optional<Plan> answer(const LoadReport& load_report, double taken_ns);
-  // The node's counts no longer stand.
-  void lose(NodeId node);
 
   const Decisions& decisions() const { return decisions_; }
 

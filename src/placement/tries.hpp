@@ -42,8 +42,6 @@ class LoopTries {
     next_.changed.insert(arrays.begin(), arrays.end());
   }
   void log_all() { next_.logs_all = true; }
-  // For a try in which two workers may have run the same iteration.
-  void start_afresh() { next_.resumes = false; }
 
  private:
   LoopTry next_;

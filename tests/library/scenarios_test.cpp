@@ -87,8 +87,6 @@ std::vector<Setting> settings() {
       {"Faults", 4, "ship"},
       {"Faults", 5, "fetch"},
       {"RepeatedFaults", 4},
-      {"StandIns", 4, "ship"},
-      {"StandIns", 5, "fetch", 1},
       {"PowerCuts", 4},
       {"Outages", 3},
       {"Random", 3, "adaptive", 1},

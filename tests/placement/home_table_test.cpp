@@ -42,21 +42,6 @@ TEST(HomeTable, StartsEachBlockOnItsHomeAndNowhereElse) {
   }
 }
 
-TEST(HomeTable, MovesOnlyOneNodesSlicesInANewEpoch) {
-  std::mt19937 random(2);
-  const HomeTable before = draw_table(random);
-  const NodeId from = before.apart.at(0).second.node;
-  const NodeId to{kHomes};
-  const HomeTable after = before.with_moved(from, to);
-  EXPECT_EQ(after.epoch, before.epoch + 1);
-  for (std::uint32_t group = 0; group < before.main.size(); ++group) {
-    for (int slice = 0; slice < layout::kSlices; ++slice) {
-      const NodeId old = before.home_of(GroupId{group}, 1U << slice);
-      EXPECT_EQ(after.home_of(GroupId{group}, 1U << slice), old == from ? to : old);
-    }
-  }
-}
-
 TEST(HomeTable, NumbersALaterTiersGroupsOn) {
   HomeTable table{{NodeId{0}, NodeId{1}}};
   table.append({{NodeId{2}, NodeId{3}}, {{GroupId{1}, {NodeId{4}, 1}}}});

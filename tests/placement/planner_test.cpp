@@ -69,8 +69,6 @@ TEST_F(Planning, ALoopEndsOnlyAfterALoadReportWithNoDeliveriesSinceTheLast) {
   for (WorkerLoad& load : load_report.workers) load.is_busy = false;
   load_report.workers[1].delivered = 3;  // The other may have answered before they came.
   EXPECT_TRUE(planner->answer(load_report, 0));
-  planner->lose(NodeId{0});
-  EXPECT_TRUE(planner->answer(load_report, 0));
   EXPECT_FALSE(planner->answer(load_report, 0));
 }
 

@@ -25,7 +25,6 @@ enum class Mistake : std::uint8_t {
   kLateSealIsTaken,
   kChangeIsNotTold,
   kStartsBeforeAllAreQuiet,
-  kStandInIsForgotten,
   kResumesNothing,
 };
 
@@ -197,9 +196,6 @@ class TriedLoop {
     const Shared attempt = launch();
     Holders holders;
     Planner planner({{}, attempt->nodes}, holders, 0);
-    // The first worker's pieces run twice, and the try fails later for another reason.
-    const bool has_stand_in = !attempt->tried.resumes && chance(4);
-    if (has_stand_in) scout(attempt, 1, 0);
     for (bool is_released = false; attempt->allowance > 0 && !chance(200);) {
       const std::optional<Plan> plan = planner.answer(gather(*attempt), 0);
       if (!plan) return check(*attempt);
@@ -210,7 +206,6 @@ class TriedLoop {
         });
     }
     tries_.note_tried(mistake_ != Mistake::kResumesNothing && !chance(10));
-    if (has_stand_in && mistake_ != Mistake::kStandInIsForgotten) tries_.start_afresh();
   }
 
   void check(const Attempt& attempt) {
@@ -244,9 +239,8 @@ TEST(Tries, EachIterationCountsOnceAndTheLoopEndsThoughFaultsNeverStop) {
 }
 
 TEST(Tries, EachPlantedMistakeIsCaught) {
-  for (const Mistake mistake :
-       {Mistake::kMissedTryIsForgiven, Mistake::kLateSealIsTaken, Mistake::kChangeIsNotTold,
-        Mistake::kStartsBeforeAllAreQuiet, Mistake::kStandInIsForgotten}) {
+  for (const Mistake mistake : {Mistake::kMissedTryIsForgiven, Mistake::kLateSealIsTaken,
+                                Mistake::kChangeIsNotTold, Mistake::kStartsBeforeAllAreQuiet}) {
     bool is_caught = false;
     for (std::uint64_t seed = 0; seed < 300 && !is_caught; ++seed)
       is_caught = !TriedLoop(seed, mistake).run(true).is_right;

@@ -237,7 +237,6 @@ TEST_F(Decisions, ALoopRunsThreeTimesAtMostForStaticsThatOthersChange) {
 TEST_F(Decisions, ALaunchWithAFailureGoesOnForAsLongAsItWouldTakeToGetThereAgain) {
   const Round round{.is_running = true, .has_failure = true, .spent = 10s};
   EXPECT_EQ(machine->on(round, now).next, Next::kGoOn);
-  EXPECT_EQ(machine->on(Round{.has_lost_spare_node = true}, now + 1s).next, Next::kUseStandIn);
   EXPECT_EQ(machine->on(round, now + 12s).next, Next::kGoOn);
   EXPECT_EQ(machine->on(round, now + 13s).next, Next::kCutShort);
 }

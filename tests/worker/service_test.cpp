@@ -4,7 +4,6 @@
 
 #include "net/event_loop.hpp"
 #include "store/catalog/protocol.hpp"
-#include "worker/read_boxes.hpp"
 
 namespace tarn::worker {
 namespace {
@@ -38,9 +37,9 @@ class Loopback : public net::Transport {
 };
 
 // A worker without threads, as its launches run nothing. Group 1 is at home on the other node.
-class Epochs : public ::testing::Test {
+class Requests : public ::testing::Test {
  protected:
-  Epochs() { host_.threads = 1; }  // Once the service has started none.
+  Requests() { host_.threads = 1; }  // Once the service has started none.
 
   template <class Message>
   Code ask(const Message& message) {
@@ -51,31 +50,23 @@ class Epochs : public ::testing::Test {
     return *code;
   }
 
-  static StartLaunch launch(std::uint32_t number, const placement::HomeTable& homes) {
+  static StartLaunch launch(std::uint32_t number) {
     const catalog::LayoutSpec layout = *layout::plan({1, Distribution::block, {1, 1, 1, 16}}, 1, 1);
     const workspace::WorkspaceSpec spec{
         kWorkspace, {{.slot = 1, .type = ElementType::int64, .layout = layout}}, {{GroupId{0}, 0}}};
     return {.workspace = kWorkspace,
-            .epoch = homes.epoch,
-            .briefing = Briefing{spec, homes},
+            .briefing = Briefing{spec, {{kSelf, kOther}}},
             .turn = {number},
             .slots = 2,
             .most_blocks = 1,
             .nodes = {kSelf}};
   }
 
-  // Of one request of each kind that names a launch, or comes after it.
-  std::vector<Code> answers_in(std::uint32_t number, std::uint32_t epoch) {
-    const LaunchRef ref{.workspace = kWorkspace, .number = number, .epoch = epoch};
-    const LaunchRef after{.workspace = kWorkspace, .number = number + 1, .epoch = epoch};
-    return {ask(Gather{ref, 1}), ask(FetchBlock{ref, 1}), ask(Deliver{ref}),
-            ask(ReadBoxes{.after = after, .slot = 1}), ask(SaveStep{after})};
+  // Of one request of each kind that names a launch.
+  std::vector<Code> answers_in(std::uint32_t number) {
+    const LaunchRef ref{.workspace = kWorkspace, .number = number};
+    return {ask(Gather{ref, 1}), ask(FetchBlock{ref, 1}), ask(Deliver{ref})};
   }
-
-  const std::vector<Code> served_ = std::vector(5, Code::kOk);
-  const std::vector<Code> refused_ = std::vector(5, Code::kBusy);
-  const placement::HomeTable first_{{kSelf, kOther}};
-  const placement::HomeTable second_ = first_.with_moved(kOther, kSelf);
 
  private:
   workspace::Pager pager_{{}};
@@ -87,37 +78,21 @@ class Epochs : public ::testing::Test {
   Service service_{host_};
 };
 
-TEST_F(Epochs, RequestsThatWereAddressedByEarlierHomesAreRefused) {
-  ASSERT_EQ(ask(launch(0, first_)), Code::kOk);
-  EXPECT_EQ(answers_in(0, first_.epoch), served_);
-  ASSERT_EQ(ask(launch(1, second_)), Code::kOk);
-  EXPECT_EQ(answers_in(1, first_.epoch), refused_);
-  EXPECT_EQ(answers_in(1, second_.epoch), served_);
-  EXPECT_EQ(ask(launch(2, first_)), Code::kBusy);
+TEST_F(Requests, ForALaunchThatHasPassedAreRefused) {
+  ASSERT_EQ(ask(launch(0)), Code::kOk);
+  EXPECT_EQ(answers_in(0), std::vector(3, Code::kOk));
+  ASSERT_EQ(ask(launch(1)), Code::kOk);
+  EXPECT_EQ(answers_in(0), std::vector(3, Code::kBusy));
+  EXPECT_EQ(answers_in(1), std::vector(3, Code::kOk));
+  EXPECT_EQ(ask(launch(0)), Code::kBusy);
 }
 
-TEST_F(Epochs, ALaunchIsRefusedUnlessTheWorkerHasItsHomes) {
-  ASSERT_EQ(ask(launch(0, first_)), Code::kOk);
-  StartLaunch next = launch(1, second_);
-  next.briefing.reset();
-  EXPECT_EQ(ask(next), Code::kBusy);
-  next.epoch = first_.epoch;
-  EXPECT_EQ(ask(next), Code::kOk);
-}
-
-// Workers hear of a stand-in at different times, and go on serving each other meanwhile.
-TEST_F(Epochs, AStandInRaisesTheEpochOnceAndEndsTheOldOneWithItsLaunch) {
-  StartLaunch message = launch(0, first_);
-  ASSERT_EQ(ask(message), Code::kOk);
-  message.stand_ins = {{kOther, kSelf}};
-  for (int copy = 0; copy < 2; ++copy) ASSERT_EQ(ask(message), Code::kOk);
-  EXPECT_EQ(answers_in(0, first_.epoch), served_);
-  EXPECT_EQ(answers_in(0, second_.epoch), served_);
-
-  StartLaunch next = launch(1, second_);
-  next.briefing.reset();
-  ASSERT_EQ(ask(next), Code::kOk);
-  EXPECT_EQ(answers_in(1, first_.epoch), refused_);
+TEST_F(Requests, ToStartALaunchAreRefusedUnlessTheWorkerHasItsHomes) {
+  StartLaunch unbriefed = launch(1);
+  unbriefed.briefing.reset();
+  EXPECT_EQ(ask(unbriefed), Code::kBusy);
+  ASSERT_EQ(ask(launch(0)), Code::kOk);
+  EXPECT_EQ(ask(unbriefed), Code::kOk);
 }
 
 }  // namespace

@@ -113,7 +113,6 @@ Outcome LoopInLots::run_passes(worker::LotPass pass, Index left) {
   LotWork& work = **operation_.lots;
   worker::StartLaunch& launch = pass.launch;
   launch.briefing = {workers_.snapshot().spec(), workers_.homes()};
-  launch.epoch = workers_.homes().epoch;
   launch.nodes.clear();
   launch.closes.clear();
   launch.job = operation_.job;

@@ -78,11 +78,6 @@ recovery::Action Recovery::decide(recovery::Machine& machine, recovery::Event ev
   }
 }
 
-void Recovery::note_stand_in(const Status& fault, NodeId node) const {
-  ++threads_setbacks;
-  history::note_setback("stand-in", fault, node, {});
-}
-
 void Recovery::complete(recovery::Setback& setback) {
   setback.has_caller_waited = connection_.wait().has_run_out_since(setback.began);
   if (setback.cause != recovery::Cause::kNodeSilent || !setback.suspect) return;

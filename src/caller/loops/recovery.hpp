@@ -21,8 +21,6 @@ class Recovery {
   // Gives an action that is no question, once its pause is over. Not on the loop.
   recovery::Action decide(recovery::Machine& machine, recovery::Event event,
                           const std::function<Status()>& find_obstacle = {});
-  // Call it when a node has been given a stand-in, for that fault.
-  void note_stand_in(const Status& fault, NodeId node) const;
   // Call it before choosing homes.
   void recheck_suspects();
 

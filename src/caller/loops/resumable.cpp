@@ -71,7 +71,6 @@ worker::Outcome Resumable::run(
   }
   const Time began = program_.connection->loop().now();
   const std::uint32_t turn = workers.next_launch();
-  const std::uint32_t epoch = workers.homes().epoch;
   worker::Outcome outcome = launch(tries_.next());
   if (workers.next_launch() == turn) return outcome;
   const bool is_first = tries_.next().number == 1;
@@ -90,8 +89,6 @@ worker::Outcome Resumable::run(
     holders_program_ = enrolled.program;
     for (const auto& [node, start] : enrolled.starts) holders_.insert(node);
   }
-  // A stand-in has run the pieces of a worker that may yet come back.
-  if (workers.homes().epoch != epoch) tries_.start_afresh();
   return outcome;
 }
 

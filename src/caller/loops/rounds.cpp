@@ -68,25 +68,15 @@ void note_overrun(const Program& program, const worker::Job& job, const Outcome&
   round.overrun = Duration(outcome.overrun->ns);
 }
 
-worker::AskAbout::Reply ask_about(WorkerGroup& workers, NodeId node, Duration lately,
-                                  const worker::StartLaunch& message) {
-  using Reply = worker::AskAbout::Reply;
-  const auto* loop = std::get_if<worker::LaunchedLoop>(&message.kind);
+bool is_heard_by_others(WorkerGroup& workers, NodeId node, Duration lately,
+                        const worker::StartLaunch& message) {
   const std::vector<NodeId> others = without(message.nodes, node);
-  if (others.empty() || others.size() == message.nodes.size()) return {};
-  Reply all{.can_spare = !is_without("standins") && message.members == 1 && !workers.needs(node) &&
-                         !message.serial &&
-                         (loop == nullptr || (!loop->stencil && !loop->tried.resumes))};
-  if (!all.can_spare && lately == Duration{}) return all;
+  if (others.size() == message.nodes.size()) return false;
+  bool heard = false;
   const worker::AskAbout question{message.ref(), node, lately.count()};
-  const Outcome asked =
-      workers.call_each<Reply>(requests_for(others, workers.incarnations().program, question),
-                               [&](std::size_t, Reply reply, Outcome&) {
-                                 all.can_spare &= reply.can_spare;
-                                 all.heard |= reply.heard;
-                               });
-  all.can_spare &= asked.status.ok();
-  return all;
+  workers.call_each<bool>(requests_for(others, workers.incarnations().program, question),
+                          [&](std::size_t, bool reply, Outcome&) { heard |= reply; });
+  return heard;
 }
 
 void forget_stale_copies(WorkerGroup& workers, const worker::StartLaunch& message) {
@@ -147,11 +137,6 @@ class Rounds {
         outcome.is_cut_short = true;
         return outcome;
       }
-      if (next == recovery::Next::kUseStandIn) {
-        program_.recovery.note_stand_in(outcome.status, *outcome.suspect);
-        workers_.find_stand_in(*outcome.suspect, message_);
-        planner_->lose(*outcome.suspect);
-      }
     }
   }
 
@@ -180,13 +165,10 @@ class Rounds {
   }
 
   Outcome poll_loop(placement::Planner& planner, recovery::Round& round) {
-    std::optional<NodeId> spared;  // Is given up at once, so the answer is still good below.
     // What fills its link may be workers' shortcuts, of which nodes hear nothing.
     const auto grace_for = [&](NodeId node, Duration silence) {
-      const auto [can_spare, heard] = ask_about(workers_, node, silence / 2, message_);
-      if (heard) return silence + silence / 2;
-      if (can_spare) spared = node;
-      return can_spare ? Duration{} : workers_.grace();
+      return is_heard_by_others(workers_, node, silence / 2, message_) ? silence + silence / 2
+                                                                       : workers_.grace();
     };
     const double asked_ns = now_ns(program_);
     const Duration asked = age();
@@ -207,9 +189,6 @@ class Rounds {
     planning = {};
     outcome.traffic.decisions = planner.decisions();
     round.has_failure = outcome.failure.has_value();
-    round.has_lost_spare_node = outcome.status.code == Code::kUnreachable && outcome.suspect &&
-                                (outcome.suspect == spared ||
-                                 ask_about(workers_, *outcome.suspect, {}, message_).can_spare);
     return outcome;
   }
 

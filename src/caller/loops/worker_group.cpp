@@ -54,8 +54,8 @@ WorkerGroup::WorkerGroup(Program& program, const Arrays::Census& arrays,
                          Duration least_patience)
     : program_(program),
       map_(program.connection->map()),
-      first_homes_(choose_homes(program, *map_, leaders, arrays, snapshot)),
-      snapshot_(spec_for(arrays, snapshot), first_homes_.table),
+      chosen_homes_(choose_homes(program, *map_, leaders, arrays, snapshot)),
+      snapshot_(spec_for(arrays, snapshot), chosen_homes_.table),
       tier_(arrays.tier),
       slots_(arrays.slots),
       most_blocks_(arrays.most_blocks),
@@ -70,8 +70,6 @@ WorkerGroup::~WorkerGroup() {
   std::vector<NodeId> nodes;
   nodes.reserve(incarnations_.starts.size());
   for (const auto& [node, start] : incarnations_.starts) nodes.push_back(node);
-  nodes.insert(nodes.end(), replaced_.begin(), replaced_.end());
-  std::ranges::sort(nodes);
   Closings::Closing closing{snapshot_.spec().id, incarnations_.program, std::move(nodes)};
   const Duration age = program_.connection->loop().now() - made_;
   if (has_failed_ || age > kLongestPutOff) {
@@ -95,7 +93,7 @@ void WorkerGroup::close() {
 }
 
 bool WorkerGroup::is_short_of(const std::vector<NodeId>& leaders, double gain) const {
-  return !replaced_.empty() || can_improve_on(first_homes_, program_, *map_, leaders, gain);
+  return can_improve_on(chosen_homes_, program_, *map_, leaders, gain);
 }
 
 Duration WorkerGroup::patience() const {
@@ -160,7 +158,6 @@ Outcome WorkerGroup::take_turn(const std::set<NodeId>& runners, std::uint32_t st
 
   worker::StartLaunch message{
       .workspace = snapshot_.spec().id,
-      .epoch = homes().epoch,
       .turn = {launches_++, step},
       .slots = slots_,
       .most_blocks = most_blocks_,
@@ -178,7 +175,7 @@ Outcome WorkerGroup::take_turn(const std::set<NodeId>& runners, std::uint32_t st
     program_.workers.note_spill();
   if (outcome.status.ok() && !outcome.failure && !outcome.files.empty())
     outcome.add(compare_files(outcome.files));
-  if (!outcome.status.ok() || outcome.failure || !replaced_.empty()) {
+  if (!outcome.status.ok() || outcome.failure) {
     has_failed_ = true;
     for (const Closings::Closing& closing : closings) program_.closings.send(closing);
   }
@@ -203,39 +200,17 @@ Outcome WorkerGroup::compare_files(const ambient::UsedFiles& used) {
   });
 }
 
-// A replica of one of its groups is best, as it has some of the blocks on its own disk.
-void WorkerGroup::find_stand_in(NodeId silent, worker::StartLaunch& message) {
-  std::erase(message.nodes, silent);
-  std::vector<NodeId> choices;
-  for (std::size_t group = 0; group < homes().main.size(); ++group)
-    if (homes().main[group] == silent)
-      std::ranges::copy(map_->groups[group], std::back_inserter(choices));
-  const auto replica = std::ranges::find_first_of(choices, message.nodes);
-  const NodeId node = replica != choices.end() ? *replica : message.nodes.front();
-  TARN_CHECK(!needs(silent));
-  snapshot_.set_homes(homes().with_moved(silent, node));
-  briefed_.clear();
-  needed_.insert(node);
-  replaced_.push_back(silent);
-  message.stand_ins.push_back({silent, node});
-  const std::lock_guard lock(mutex_);
-  incarnations_.starts.erase(silent);
-}
-
 void WorkerGroup::note_writes(const Outcome& outcome,
                               const std::shared_ptr<const StoredLayer>& layer) {
   written_ = outcome.arrays_written;
   for (const ArrayId array : written_) versions_[array] = layer;
-  for (const GroupId group : outcome.groups_written) homes().add_nodes_of(group, needed_);
 }
 
 Outcome WorkerGroup::save(worker::SaveStep request, const std::set<GroupId>& groups,
                           worker::SaveStep::Reply& gathered) {
-  const placement::HomeTable& table = homes();
   std::set<NodeId> nodes;
-  for (const GroupId group : groups) table.add_nodes_of(group, nodes);
+  for (const GroupId group : groups) homes().add_nodes_of(group, nodes);
   request.after.workspace = snapshot_.spec().id;
-  request.after.epoch = table.epoch;
   Outcome outcome = call_each<worker::SaveStep::Reply>(
       requests_for(nodes, incarnations().program, request),
       [&](std::size_t, auto reply, Outcome& all) {

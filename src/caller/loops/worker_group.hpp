@@ -49,9 +49,8 @@ class WorkerGroup {
 
   // Above every launch so far.
   std::uint32_t next_launch() const { return launches_; }
-  // For a request that is addressed by the present homes.
   worker::LaunchRef ref_to(std::uint32_t launch) const {
-    return {.workspace = snapshot_.spec().id, .number = launch, .epoch = homes().epoch};
+    return {.workspace = snapshot_.spec().id, .number = launch};
   }
 
   // Whether a new worker group would have more nodes, or be over so many times as quick.
@@ -73,9 +72,6 @@ class WorkerGroup {
   catalog::LayoutSpec in_tier(const catalog::LayoutSpec& layout) const {
     return catalog::in_tier(*map_, layout, tier_);
   }
-  // Whether it holds something that a stand-in would lack.
-  bool needs(NodeId node) const { return needed_.contains(node); }
-  void find_stand_in(NodeId silent, worker::StartLaunch& message);
   // `layer` is given if that is all that was written.
   void note_writes(const worker::Outcome& outcome,
                    const std::shared_ptr<const StoredLayer>& layer = nullptr);
@@ -120,7 +116,7 @@ class WorkerGroup {
 
   Program& program_;
   const std::shared_ptr<const catalog::ClusterMap> map_;
-  const ChosenHomes first_homes_;
+  const ChosenHomes chosen_homes_;
   workspace::Snapshot snapshot_;
   catalog::GroupRange tier_;
   const Slot slots_;
@@ -136,10 +132,8 @@ class WorkerGroup {
   placement::Holders holders_;
   Versions versions_;
   WriteTally tally_;
-  std::set<ArrayId> written_;     // By the last launch.
-  std::set<NodeId> needed_;       // Homes that have been written to, and stand-ins.
-  std::set<NodeId> briefed_;      // They have the snapshot, and the present homes.
-  std::vector<NodeId> replaced_;  // By stand-ins.
+  std::set<ArrayId> written_;  // By the last launch.
+  std::set<NodeId> briefed_;   // They have the snapshot and the homes.
 
   mutable std::mutex mutex_;
   Incarnations incarnations_;

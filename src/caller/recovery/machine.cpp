@@ -124,7 +124,6 @@ Action Machine::handle(const Setback& setback) {
 }
 
 Action Machine::handle(const Round& round) {
-  if (round.has_lost_spare_node) return {Next::kUseStandIn};
   if (!round.is_running) return {Next::kEndLaunch};
   if (round.has_failure) {
     // Later iterations may never end. It waits for as long as it would take to get here again.

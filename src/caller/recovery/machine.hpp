@@ -36,9 +36,8 @@ struct Setback {
 // A launch's workers have all replied, or one has failed to.
 struct Round {
   bool is_running = false;
-  bool has_lost_spare_node = false;  // One that holds nothing that a stand-in would lack.
-  bool has_failure = false;          // In a parallel loop.
-  Duration spent{};                  // On all that would have to be done again.
+  bool has_failure = false;  // In a parallel loop.
+  Duration spent{};          // On all that would have to be done again.
   // How long a watched iteration has kept its thread, and may do so unquestioned.
   Duration overrun{};
   Duration longest_iteration{};
@@ -72,7 +71,6 @@ enum class Next : std::uint8_t {
 
   // After a round.
   kGoOn,
-  kUseStandIn,
   kCutShort,  // At its failure, or else at its overrun.
   kEndLaunch,
 

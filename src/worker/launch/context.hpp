@@ -27,8 +27,8 @@ class LaunchContext {
   const void* state() const { return state_ ? state_->get() : nullptr; }
   // Null unless it is a loop.
   const globals::SealedHeap* state_heap() const { return state_ ? &state_->heap() : nullptr; }
-  // Where its iterations start. Stand-ins take pieces over, and don't change this.
-  const placement::HomeTable& starts() const { return lone_ ? *lone_ : first_homes_; }
+  // Where its iterations start.
+  const placement::HomeTable& starts() const { return lone_ ? *lone_ : workspace_->homes(); }
   bool is_serial() const { return message_.serial; }
   // How many of the worker's threads take part, from the first.
   std::uint32_t threads() const { return kernel_ == nullptr ? 0 : threads_; }
@@ -50,7 +50,6 @@ class LaunchContext {
   const Time arrived_ = host_.loop.now();
   const std::shared_ptr<workspace::Workspace> workspace_;
   const StartLaunch message_;
-  const placement::HomeTable& first_homes_ = workspace_->homes();
   std::optional<placement::HomeTable> lone_;  // For a lot, or a loop that one worker runs.
   const detail::Kernel* kernel_;
   std::shared_ptr<const LoadedState> state_;

@@ -10,16 +10,12 @@ Launch::Launch(Host& host, std::shared_ptr<workspace::Workspace> workspace, Star
     : LaunchState(host, std::move(workspace), std::move(message), kernel) {
   const auto* loop = std::get_if<LaunchedLoop>(&this->message().kind);
   if (loop == nullptr) return;
-  pieces_ = pieces_of(host.self.node);
+  const bool is_in_order = is_serial() || kernel->ordered;
+  pieces_ = std::make_unique<Pieces>(loop->layout, starts(),
+                                     is_in_order ? Pieces::Cut::kChunks : Pieces::Cut::kBlocks,
+                                     host.self.node, threads());
   if (this->workspace().array(loop->scanned) != nullptr && is_on_disk(loop->scanned))
     pieces_->await_sweep();
-}
-
-std::unique_ptr<Pieces> Launch::pieces_of(NodeId runner) const {
-  using enum Pieces::Cut;
-  return std::make_unique<Pieces>(std::get<LaunchedLoop>(message().kind).layout, starts(),
-                                  is_serial() || kernel().ordered ? kChunks : kBlocks, runner,
-                                  threads());
 }
 
 void Launch::add_sibling(Launch& earlier) {
@@ -30,7 +26,6 @@ void Launch::add_sibling(Launch& earlier) {
 
 void Launch::begin() {
   shared_sweep_->add(weak_from_this());
-  for (const StandIn& stand_in : message().stand_ins) move_homes(stand_in);
   blocks_.begin();
   const bool is_lot = workspace().lot() != nullptr;
   if (!is_lot) writes_.forecast();
@@ -58,26 +53,6 @@ void Launch::send(Peers::Call call) {
 
 void Launch::on_loop(std::function<void(LaunchLoop&)> task) {
   host().loop.post([self = shared_from_this(), task = std::move(task)] { task(self->loop_side_); });
-}
-
-void Launch::move_homes(const StandIn& stand_in) {
-  const placement::HomeTable& homes = workspace().homes();
-  if (homes.nodes().contains(stand_in.silent))
-    workspace().set_homes(homes.with_moved(stand_in.silent, stand_in.node));
-}
-
-void Launch::accept(const StandIn& stand_in) {
-  if (peers_.is_replaced(stand_in.silent)) return;
-  if (!peers_.can_spare(stand_in.silent))
-    give_up(fault(Code::kUnreachable, "node {} has fallen silent", number(stand_in.silent)),
-            stand_in.silent);
-  move_homes(stand_in);
-  peers_.replace(stand_in);
-  // A copy that was to come by way of the silent worker might now wait for itself.
-  blocks_.loader().ask_homes_again();
-  if (stand_in.node != host().self.node || !pieces_ || sweeps_) return;
-  pieces_->adopt(pieces_of(stand_in.silent));
-  add_work();
 }
 
 void Launch::reply_to(Done<Outcome> done) {

@@ -79,7 +79,6 @@ class Launch final : public LaunchState, public std::enable_shared_from_this<Lau
   void add_sibling(Launch& earlier);  // Of its convoy, before it begins.
   void begin();
   Peers& peers() { return peers_; }
-  void accept(const StandIn& stand_in);
   void note_caller(NodeId node);
   void reply_to(Done<Outcome> done);
 
@@ -109,14 +108,12 @@ class Launch final : public LaunchState, public std::enable_shared_from_this<Lau
   }
   void on_rest() override;
   void on_end() override;
-  void move_homes(const StandIn& stand_in);
   void send(Peers::Call call);
-  std::unique_ptr<Pieces> pieces_of(NodeId runner) const;
 
   std::unique_ptr<Pieces> pieces_;
   std::unique_ptr<Sweeps> sweeps_;
   std::shared_ptr<PlannedLaunch> planned_;
-  ReadLog read_log_{host().self.node};
+  ReadLog read_log_;
   std::shared_ptr<SharedSweep> shared_sweep_ = std::make_shared<SharedSweep>();
   Handing handing_{*this};
   LaunchBlocks blocks_{*this};

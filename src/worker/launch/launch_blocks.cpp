@@ -172,9 +172,7 @@ void LaunchBlocks::obtain(const BlockKey& key, std::optional<NodeId> source, Don
   if (!home || launch_.is_over()) return done(fault(Code::kUnreachable, "the loop was given up"));
   if (Buffer contents = hold_at_once(key); !contents.empty()) return done(std::move(contents));
   if (reads_itself(key)) return loader_.read(key, std::move(done));
-  // Workers that joined a launch after a stand-in rank the holders differently.
-  loader_.copy(key, source && !launch_.peers().has_stand_ins() ? *source : *home,
-               source.has_value(), std::move(done));
+  loader_.copy(key, source.value_or(*home), source.has_value(), std::move(done));
 }
 
 Buffer LaunchBlocks::share_copy(const BlockKey& key, LaunchBlocks& sibling) {

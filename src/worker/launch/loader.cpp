@@ -118,17 +118,6 @@ void Loader::start_copy(const Key& key, NodeId source) {
               });
 }
 
-void Loader::ask_homes_again() {
-  absl::btree_set<Key> keys = std::exchange(copying_, {});
-  for (const auto& [key, source] : std::exchange(to_copy_, {})) keys.insert(key);
-  bytes_copying_ = 0;
-  for (const Key& key : keys) {
-    const NodeId home = launch_.blocks().home_of(key).value();
-    home == launch_.host().self.node ? void(to_read_.insert(key)) : start_copy(key, home);
-  }
-  start_reads();
-}
-
 void Loader::finish(const Key& key, const Result<Buffer>& result) {
   const auto waiting = waiting_.extract(key);
   if (waiting.empty()) return;

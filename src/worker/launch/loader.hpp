@@ -33,8 +33,6 @@ class Loader {
   void copy(const Key& key, NodeId source, bool may_queue, Done<Buffer> done);
   // Another member of its convoy, whose copies then serve this too.
   void add_sibling(std::weak_ptr<Launch> sibling) { siblings_.push_back(std::move(sibling)); }
-  // Seeks each copy that has not come from its home, which may now be this worker.
-  void ask_homes_again();
   void fail_all(const Status& status);
   bool is_reading() const { return reads_ > 0; }
 

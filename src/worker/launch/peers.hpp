@@ -1,12 +1,7 @@
-// One launch's calls to other workers, and the stand-ins for those that have fallen silent.
-//
-// A stand-in takes over a silent worker's groups, its pieces and the requests that it has left
-// unanswered. That is right only if nothing that the silent one did has to be undone or is lost
-// with it, so each worker remembers with whom it has exchanged anything but reads.
+// One launch's calls to other workers, and when it last heard from each.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include "worker/protocol/calls.hpp"
 #include "worker/protocol/launches.hpp"
@@ -35,19 +30,14 @@ class Peers {
   explicit Peers(Launch& launch) : launch_(launch) {}
 
   void call(Call call);
-  // Whether to serve a request. One from a worker that has been replaced must be refused.
-  bool admit(NodeId sender, bool is_pure);
+  void note_heard(NodeId node);
 
-  bool can_spare(NodeId node) const { return !entangled_.contains(node); }
   Time heard_at(NodeId node) const {
     const auto found = heard_at_.find(node);
     return found == heard_at_.end() ? Time::min() : found->second;
   }
   // The one that has been unanswered for longest, or null.
   const Call* oldest_call() const;
-  bool is_replaced(NodeId node) const { return stand_ins_.contains(node); }
-  bool has_stand_ins() const { return !stand_ins_.empty(); }
-  void replace(const StandIn& stand_in);
 
  private:
   void answered(std::uint64_t ticket, Result<Buffer> reply, Duration taken);
@@ -56,9 +46,7 @@ class Peers {
   Launch& launch_;
   absl::flat_hash_map<std::uint64_t, Call> calls_;
   std::uint64_t tickets_ = 0;
-  absl::flat_hash_set<NodeId> entangled_;
   absl::flat_hash_map<NodeId, Time> heard_at_;
-  absl::flat_hash_map<NodeId, NodeId> stand_ins_;
 };
 
 }  // namespace tarn::worker

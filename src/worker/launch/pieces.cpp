@@ -52,7 +52,6 @@ std::optional<Piece> Pieces::next(Index scale) {
   if (awaits_sweep_) return std::nullopt;
   const std::lock_guard lock(mutex_);
   std::optional<Piece> piece = ordered_ ? next_chunk() : next_in_blocks(scale);
-  for (std::size_t k = 0; !piece && k < adopted_.size(); ++k) piece = adopted_[k]->next(scale);
   if (!piece && !borrowed_.empty()) {
     piece = borrowed_.front();
     borrowed_.pop_front();
@@ -72,12 +71,6 @@ std::optional<Piece> Pieces::next_in_rows(Index most) {
 
 bool Pieces::is_in_rows(const Piece& piece, Index most) {
   return piece.iterations.begin % whole_rows_in(most, piece) == 0;
-}
-
-void Pieces::adopt(std::unique_ptr<Pieces> other) {
-  const std::lock_guard lock(mutex_);
-  total_ += other->total_;
-  adopted_.push_back(std::move(other));
 }
 
 std::vector<PieceRef> Pieces::lend(Index iterations) {

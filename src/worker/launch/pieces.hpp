@@ -5,7 +5,6 @@
 
 #include <atomic>
 #include <deque>
-#include <memory>
 #include <mutex>
 #include <optional>
 #include <vector>
@@ -46,8 +45,6 @@ class Pieces {
   // as have up to `most` iterations. One may begin elsewhere, after a piece from next().
   std::optional<Piece> next_in_rows(Index most);
   static bool is_in_rows(const Piece& piece, Index most);
-  // Hands out another worker's pieces after its own.
-  void adopt(std::unique_ptr<Pieces> other);
   // Gives up pieces of about this many iterations, for another worker to borrow.
   std::vector<PieceRef> lend(Index iterations);
   // False if the loop has no such pieces.
@@ -102,7 +99,6 @@ class Pieces {
   std::atomic<BlockNumber> place_ = 0;
 
   std::mutex mutex_;
-  std::vector<std::unique_ptr<Pieces>> adopted_;
   std::deque<Piece> borrowed_;
   Index next_chunk_ = 0;
   Index end_chunk_ = 0;

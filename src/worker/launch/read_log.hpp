@@ -17,8 +17,6 @@ namespace tarn::worker {
 // Any thread may call it.
 class ReadLog {
  public:
-  explicit ReadLog(NodeId self) : self_(self) {}
-
   void add(const workspace::BlockKey& key) {
     const std::lock_guard lock(mutex_);
     auto is_logged = logged_[{key.first, key.second / kBlocksInSet}][key.second % kBlocksInSet];
@@ -28,20 +26,17 @@ class ReadLog {
 
   const std::shared_ptr<ambient::FileLog>& files() const { return files_; }
 
-  // `known` is of another worker's log if this one stands in for it.
   void tell(RunCalls::LogMark known, RunCalls::Reply& reply) {
     const std::lock_guard lock(mutex_);
-    const std::size_t first = known.node == self_ ? std::min(known.length, keys_.size()) : 0;
+    const std::size_t first = std::min(known.length, keys_.size());
     reply.read.assign(keys_.begin() + static_cast<std::ptrdiff_t>(first), keys_.end());
-    const std::size_t known_files = known.node == self_ ? known.files : 0;
-    reply.files = files_->after(known_files);
-    reply.known = {self_, keys_.size(), known_files + reply.files.size()};
+    reply.files = files_->after(known.files);
+    reply.known = {keys_.size(), known.files + reply.files.size()};
   }
 
  private:
   static constexpr std::size_t kBlocksInSet = 256;
 
-  const NodeId self_;
   const std::shared_ptr<ambient::FileLog> files_ = std::make_shared<ambient::FileLog>();
   std::mutex mutex_;
   std::deque<std::pair<Slot, std::uint32_t>> keys_;

@@ -57,7 +57,6 @@ void Lot::start(Task make_way) {
   Briefing briefing{std::move(message.briefing->spec), {.main = {self}}};
   message.briefing.reset();
   message.workspace = briefing.spec.id = id_ = next_workspace++;
-  message.epoch = 0;
   message.turn = {};
   message.nodes = {self};
   OpenWorkspaces& workspaces = service_.workspaces();

@@ -12,10 +12,9 @@ struct RunCalls {
   static constexpr net::Lane kLane = net::Lane::kControl;
   // How much of a worker's ReadLog has been received.
   struct LogMark {
-    NodeId node{};
     std::uint64_t length = 0;
     std::uint64_t files = 0;
-    TARN_FIELDS(node, length, files)
+    TARN_FIELDS(length, files)
   };
   // What the calls may have done to their worker, which may have answered the caller already, or be
   // lost before it does.

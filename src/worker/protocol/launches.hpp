@@ -59,13 +59,12 @@ struct Briefing {
 
 // Goes to every home of the workspace, and every runner. A worker replies once it has nothing to
 // do and its writes have reached their homes, and goes on serving the others. In a loop it may
-// reply sooner, with a load report. It may be sent again, with more stand-ins.
+// reply sooner, with a load report.
 struct StartLaunch {
   static constexpr net::Method kMethod = 600;
   static constexpr net::Lane kLane = net::Lane::kControl;
   std::uint64_t workspace = 0;
-  std::uint32_t epoch = 0;           // Of the homes with which it begins.
-  std::optional<Briefing> briefing;  // Unless all of `nodes` have had it in that epoch.
+  std::optional<Briefing> briefing;  // Unless all of `nodes` have had it.
   workspace::Turn turn;
   Slot slots = 1;                 // More than any handle's slot.
   std::uint64_t most_blocks = 0;  // In any array that a handle may refer to.
@@ -75,7 +74,6 @@ struct StartLaunch {
   std::int64_t patience_ms = 0;  // For calls between workers.
   std::variant<Idle, LaunchedLoop, SingleCall> kind;
   Job job;
-  std::vector<StandIn> stand_ins;  // Named since it began. Each raises the epoch.
   // One thread of the one runner starts each iteration, in row-major order, once the last has
   // ended. None is suspended, abandoned or tried twice. Never set for a stencil.
   bool serial = false;
@@ -83,11 +81,11 @@ struct StartLaunch {
   // Loops that share a turn are a *convoy*. Each has its own messages, and none sees the others'
   // writes.
   std::uint8_t members = 1;
-  TARN_FIELDS(workspace, epoch, briefing, turn, slots, most_blocks, nodes, written, policy,
-              patience_ms, kind, job, stand_ins, serial, closes, members)
+  TARN_FIELDS(workspace, briefing, turn, slots, most_blocks, nodes, written, policy, patience_ms,
+              kind, job, serial, closes, members)
   using Reply = Outcome;
 
-  LaunchRef ref() const { return {workspace, turn.launch, turn.member, epoch}; }
+  LaunchRef ref() const { return {workspace, turn.launch, turn.member}; }
 };
 
 // Answers a load report of all the launch's workers. They reply as they do to StartLaunch.

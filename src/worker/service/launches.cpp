@@ -62,7 +62,6 @@ void begin_launch(Service& service, OpenWorkspace& open, StartLaunch message,
       service.executors()[k]->wake();
     }
   }
-  for (const StandIn& stand_in : launch->message().stand_ins) launch->accept(stand_in);
   launch->reply_to(std::move(done));
 }
 
@@ -77,10 +76,8 @@ void start_launch(Service& service, StartLaunch message, Done<Outcome> done) {
   OpenWorkspace* const open = workspaces.open(ref.workspace);
   if (open == nullptr || open->has_passed(ref) || message.turn.member >= message.members)
     return done(no_longer_here());
-  if (const std::shared_ptr<Launch> launch = open->find(ref)) {
-    for (const StandIn& stand_in : message.stand_ins) launch->accept(stand_in);
+  if (const std::shared_ptr<Launch> launch = open->find(ref))
     return launch->reply_to(std::move(done));
-  }
 
   const bool runs_bodies = !std::holds_alternative<Idle>(message.kind);
   if (runs_bodies && ambient::is_worker_spoilt())

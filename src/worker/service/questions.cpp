@@ -9,13 +9,11 @@ namespace tarn::worker {
 namespace {
 
 // The launch may not have come yet, if the silent node was to relay it.
-AskAbout::Reply tell_about(Service& service, const AskAbout& request) {
+bool has_heard(Service& service, const AskAbout& request) {
   const Time lately = service.host().loop.now() - Duration(request.lately_ns);
   const OpenWorkspace* open = service.workspaces().find(request.launch);
   Launch* launch = open == nullptr ? nullptr : open->find(request.launch).get();
-  if (launch == nullptr) return {.can_spare = true};
-  return {!launch->is_over() && launch->peers().can_spare(request.node),
-          launch->peers().heard_at(request.node) > lately};
+  return launch != nullptr && launch->peers().heard_at(request.node) > lately;
 }
 
 placement::Stance stance_in(Service& service, std::uint64_t workspace) {
@@ -56,7 +54,7 @@ void serve_questions(Service& service) {
     done(open.rbegin()->second.launches.back()->progress());
   });
   service.serve<AskAbout>(
-      [&service](const AskAbout& request, auto done) { done(tell_about(service, request)); });
+      [&service](const AskAbout& request, auto done) { done(has_heard(service, request)); });
   service.serve<TellStance>(
       [&service](TellStance request, auto done) { done(stance_in(service, request.workspace)); });
   service.serve<WhoAnswers>(std::bind_front(find_who_answers, std::ref(host.transport)));

@@ -63,8 +63,7 @@ class Service {
           ref, [handler, sender, message = std::move(message),
                 done = std::move(done)](Result<std::shared_ptr<Launch>> launch) mutable {
             if (!launch.ok()) return done(launch.status());
-            if (sender && !(*launch)->peers().admit(*sender, kIsPure<Message>))
-              return done(no_longer_here());
+            if (sender) (*launch)->peers().note_heard(*sender);
             handler(*launch, std::move(message), std::move(done));
           });
     });

@@ -27,19 +27,14 @@ OpenWorkspace* OpenWorkspaces::open(std::uint64_t workspace) {
 }
 
 bool OpenWorkspaces::brief(OpenWorkspace& open, StartLaunch& message) {
-  if (std::optional<Briefing> briefing = std::exchange(message.briefing, std::nullopt)) {
-    if (!open.workspace) {
-      open.workspace = make_workspace(std::move(*briefing));
-    } else if (briefing->homes.epoch > open.workspace->homes().epoch) {
-      open.workspace->set_homes(std::move(briefing->homes));
-    }
-  }
-  return open.workspace && open.workspace->homes().epoch == message.epoch;
+  std::optional<Briefing> briefing = std::exchange(message.briefing, std::nullopt);
+  if (briefing && !open.workspace) open.workspace = make_workspace(std::move(*briefing));
+  return open.workspace != nullptr;
 }
 
 OpenWorkspace* OpenWorkspaces::find(LaunchRef ref) {
   const auto open = open_.find(ref.workspace);
-  if (open == open_.end() || !open->second.workspace || open->second.is_stale(ref)) return nullptr;
+  if (open == open_.end() || !open->second.workspace) return nullptr;
   return &open->second;
 }
 

@@ -10,7 +10,7 @@
 
 namespace tarn::worker {
 
-// The answer to a request that is stale, or whose launch or workspace has ended.
+// The answer to a request whose launch or workspace has ended.
 Status no_longer_here();
 // For a launch whose worker is_held_up().
 Outcome held_up();
@@ -22,12 +22,8 @@ struct OpenWorkspace {
   std::vector<std::shared_ptr<Launch>> previous;
   Once<SaveStep::Reply> saves;
 
-  // Whether homes have moved between the request's being addressed and the latest launch.
-  bool is_stale(LaunchRef ref) const {
-    return !launches.empty() && launches.front()->ref().epoch > ref.epoch;
-  }
   bool has_passed(LaunchRef ref) const {
-    return is_stale(ref) || (!launches.empty() && launches.front()->ref().number > ref.number);
+    return !launches.empty() && launches.front()->ref().number > ref.number;
   }
   std::shared_ptr<Launch> find(LaunchRef ref) const;
 };
@@ -44,9 +40,9 @@ class OpenWorkspaces {
   OpenWorkspace* open(std::uint64_t workspace);
   std::shared_ptr<workspace::Workspace> make_workspace(
       Briefing briefing, std::shared_ptr<workspace::LotSpace> lot = nullptr);
-  // Takes the message's briefing. False unless the workspace then has the homes of its epoch.
+  // Takes the message's briefing. False unless the workspace has then had one.
   bool brief(OpenWorkspace& open, StartLaunch& message);
-  // Null unless it has been briefed, and the request is not stale.
+  // Null unless it has been briefed.
   OpenWorkspace* find(LaunchRef ref);
 
   // Another worker's request may arrive before the launch itself does, and then waits for that.

@@ -26,8 +26,7 @@ class SliceWrites {
     TARN_CHECK(is_at_home(key));
     return workspace_.own_terms(key, turn_, save_);
   }
-  // Any others. Their sender may have heard of a stand-in before the stand-in has, so it is the
-  // save that checks that they are at home.
+  // Any others. It is the save that checks that they are at home.
   Status add(BlockWrites writes) { return workspace_.add_writes(std::move(writes), turn_, save_); }
   void note_arrival(std::uint64_t sent) {
     const std::lock_guard lock(workspace_.mutex_);

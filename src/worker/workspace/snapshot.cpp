@@ -5,7 +5,7 @@
 namespace tarn::workspace {
 
 Snapshot::Snapshot(WorkspaceSpec spec, HomeTable homes)
-    : spec_(std::move(spec)), latest_(&tables_.emplace_back(std::move(homes))) {
+    : spec_(std::move(spec)), homes_(std::move(homes)) {
   for (const ArraySpec& array : spec_.arrays) {
     arrays_.resize(std::max<std::size_t>(arrays_.size(), array.slot + 1));
     arrays_[array.slot] = std::make_unique<OpenArray>(array);
@@ -24,13 +24,7 @@ std::optional<NodeId> Snapshot::home_of(const BlockKey& key) const {
   const layout::Layout& layout = array(slot)->layout;
   const GroupId group = layout.group_of(block);
   if (!index_of(group)) return std::nullopt;
-  const HomeTable& table = homes();
-  return table.apart.empty() ? table.home_of(group) : table.home_of(layout, block);
-}
-
-void Snapshot::set_homes(HomeTable homes) {
-  TARN_CHECK(homes.epoch > this->homes().epoch);
-  latest_ = &tables_.emplace_back(std::move(homes));
+  return homes_.apart.empty() ? homes_.home_of(group) : homes_.home_of(layout, block);
 }
 
 }  // namespace tarn::workspace

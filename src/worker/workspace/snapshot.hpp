@@ -1,8 +1,6 @@
 // What a workspace can see, and where: its arrays, the instant of each group, and its homes.
 #pragma once
 
-#include <atomic>
-#include <list>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -37,15 +35,11 @@ class Snapshot {
   std::optional<LogIndex> index_of(GroupId group) const;
   std::optional<NodeId> home_of(const BlockKey& key) const;  // Its array must be.
 
-  // The latest table. It never changes, and lasts as long as the snapshot.
-  const HomeTable& homes() const { return *latest_.load(std::memory_order_acquire); }
-  // Takes a table of a later epoch. One thread calls this, while others may call the rest.
-  void set_homes(HomeTable homes);
+  const HomeTable& homes() const { return homes_; }
 
  private:
   WorkspaceSpec spec_;
-  std::list<HomeTable> tables_;
-  std::atomic<const HomeTable*> latest_;
+  HomeTable homes_;
   std::vector<std::unique_ptr<OpenArray>> arrays_;
 };
 

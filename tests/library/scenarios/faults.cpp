@@ -5,7 +5,6 @@
 #include <future>
 #include <nlohmann/json.hpp>
 
-#include "caller/library/runtime.hpp"
 #include "scenario.hpp"
 
 namespace tarn::scenario {
@@ -46,14 +45,6 @@ std::vector<pid_t> workers() {
     for (const auto& worker : node.value("workers", nlohmann::json::array()))
       pids.push_back(worker["pid"]);
   return pids;
-}
-
-int node_of_worker(Index pid) {
-  const nlohmann::json status = cluster_status();
-  for (const auto& node : status["nodes"])
-    for (const auto& worker : node.value("workers", nlohmann::json::array()))
-      if (worker["pid"] == pid) return node["id"];
-  return -1;
 }
 
 void send(pid_t process, int signal) {
@@ -192,80 +183,6 @@ TEST(Faults, APausedNodeCostsOnlyTime) {
                         restart_nodes();
                       });
 }
-
-// Makes a slow write to the group that the fewest workers share, and gives those.
-std::set<Index> write_slowly(const Line& slow) {
-  loops::Program& program = library::program("a test");
-  const auto array = program.in_last_tier(library::array_in(program, slow.slot()));
-  const auto group_of = [&](Index i) {
-    return array->layout.group_of(array->layout.place_of({0, 0, 0, i}).block);
-  };
-  const auto runners = collect(slow.domain(), [](Index) { return Index{getpid()}; });
-  std::map<GroupId, std::set<Index>> homes;
-  for (Index i = 0; i < std::ssize(runners); ++i) homes[group_of(i)].insert(runners[i]);
-  Index best = 0;
-  for (Index i = 0; i < std::ssize(runners); ++i)
-    if (homes[group_of(i)].size() < homes[group_of(best)].size()) best = i;
-  on(slow(best), [=] { slow(best) = sleep(3); });
-  return homes[group_of(best)];
-}
-
-// Each iteration gives the time at which it ran. None would be from before the fault if the loop
-// started again. It has to if a second node stays silent for as long as the step has worked, so the
-// step begins with some seconds of work, whose write the victim doesn't hold.
-void expect_stand_in(int signal) {
-  const Line slow = fresh<Index>("slow", spread(4096, 1));
-  const Line runners = fresh<Index>("runners", spread(kSize));
-  const Line a = fresh<Index>("a", spread(kSize));
-  const Line times = fresh<Index>("times", spread(kSize));
-  const Line sums = fresh<Index>("sums", spread(kSize));
-  add_quickly(a);
-  ASSERT_TRUE(eventually([] { return !is_in_a_loop(); }));  // The status lags.
-  std::promise<Index> first_worker;
-  Index start = 0;  // Of the victim's first block.
-  Index total = 0;
-  std::vector<Index> ran;
-  std::future<void> work = std::async(std::launch::async, [&] {
-    step([&] {
-      const std::set<Index> needed = write_slowly(slow);
-      const auto workers = collect(a.domain(), [](Index) { return Index{getpid()}; });
-      while (needed.contains(workers.at(start))) ++start;
-      const Index first = workers[start];
-      first_worker.set_value(first);
-      forall(a.domain(), [=](Index i) {
-        runners(i) = getpid();
-        times(i) = std::chrono::steady_clock::now().time_since_epoch().count();
-        usleep(20'000);
-        while (i == start + 8 && getpid() == first)
-          usleep(20'000);  // However late the fault comes.
-        const Index far = (i + 16) % kSize;
-        sums(i) = i + on(a(far), [=] { return Index{a(far)}; }) + a(kSize - 1 - i);
-      });
-      ran = times.get();
-      forall(a.domain(), [=](Index i) { sums(kSize - 1 - i) += 1; });
-      total = reduce(a.domain(), sum, [=](Index i) { return sums(i) - i; });
-    });
-  });
-  const auto stuck = static_cast<pid_t>(first_worker.get_future().get());
-  const int victim = node_of_worker(stuck);
-  ASSERT_TRUE(eventually(is_in_a_loop));
-  usleep(100'000);
-  const Index struck = std::chrono::steady_clock::now().time_since_epoch().count();
-  send(pid_of(victim), signal);
-  work.get();
-  EXPECT_EQ(total, 3 * kSize);
-  EXPECT_NE(+runners(start), stuck);
-  EXPECT_LT(std::ranges::min(ran), struck);
-  EXPECT_EQ(reduce(a.domain(), sum, [=](Index i) { return sums(i) - i; }), 3 * kSize);
-  if (signal == SIGSTOP) {
-    send(stuck, SIGKILL);
-    send(pid_of(victim), SIGCONT);
-  }
-  restart_nodes();
-}
-
-TEST(StandIns, RunOnlyThePiecesOfAPausedNode) { expect_stand_in(SIGSTOP); }
-TEST(StandIns, RunOnlyThePiecesOfAKilledNode) { expect_stand_in(SIGKILL); }
 
 TEST(ManyNodes, ReplaceAllTheirWorkersAtOnce) {
   const Line a = fresh<Index>("a", spread(kSize));
