@@ -58,8 +58,6 @@ std::vector<std::string> environment_of(const WorkerOptions& options, const Work
       "TMPDIR=" + os::absolute(worker.scratch).string(),
       "OMP_WAIT_POLICY=passive"};  // Each of its threads may have a team.
   if (std::getenv("TARN_FILL_MEMORY") != nullptr) environment.emplace_back("TARN_FILL_MEMORY=1");
-  if (const char* words = std::getenv("TARN_WITHOUT"))
-    environment.push_back(std::string("TARN_WITHOUT=") + words);
   if (worker.addresses.empty()) return environment;
   environment.push_back("TARN_CALLER_ADDRESSES=" + worker.addresses);
   // Or the first call of each function would write to a page of the globals.

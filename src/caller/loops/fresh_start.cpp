@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/without.hpp"
 #include "caller/loops/basis.hpp"
 #include "caller/loops/worker_group.hpp"
 #include "history/use.hpp"
@@ -82,7 +81,6 @@ std::optional<worker::Outcome> look_for_fresh_start(WorkerGroup& workers,
     outcome.needs_new_workers = true;  // A long iteration would keep its thread.
     return outcome;
   }
-  if (is_without("restarting")) return std::nullopt;
   // Nothing else is known of the nodes yet, and what this loop writes will tie the step to its
   // homes. But a step beyond memory is so long that its first moments say nothing of the rest.
   const Index iterations = detail::Lattice{.count = loop->layout.extents}.size();

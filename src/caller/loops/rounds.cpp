@@ -6,7 +6,6 @@
 
 #include "base/exact/own_arithmetic.hpp"
 #include "base/os/signals.hpp"
-#include "base/without.hpp"
 #include "caller/loops/homes.hpp"
 #include "caller/loops/interruption.hpp"
 #include "placement/helpers.hpp"
@@ -132,7 +131,7 @@ class Rounds {
       if (auto ended =
               look_for_fresh_start(workers_, message_, outcome, round.spent - workers_.stake()))
         return std::move(*ended);
-      if (program_.lots.is_off() || is_without("rounding")) plan_->passes = 0;
+      if (program_.lots.is_off()) plan_->passes = 0;
       if (convoy_ != nullptr && (outcome.failure || convoy_->has_failed)) {
         outcome.is_cut_short = true;
         return outcome;
@@ -183,7 +182,7 @@ class Rounds {
         convoy_ != nullptr ? std::unique_lock(convoy_->planning) : std::unique_lock<std::mutex>();
     plan_ = outcome.status.ok() ? planner.answer(outcome.load_report, now_ns(program_) - asked_ns)
                                 : std::nullopt;
-    if (plan_ && !program_.lots.is_off() && !is_without("handing"))
+    if (plan_ && !program_.lots.is_off())
       plan_->helps = (convoy_ != nullptr ? convoy_->helpers : helpers_)
                          .assign(outcome.load_report, asked, age());
     planning = {};

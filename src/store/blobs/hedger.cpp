@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <memory>
 
-#include "base/without.hpp"
-
 namespace tarn::blobs {
 namespace {
 
@@ -20,7 +18,6 @@ bool Hedger::is_late(NodeId node) const {
 }
 
 std::function<void(bool)> Hedger::watch(NodeId node, std::function<bool()> hedge) {
-  if (is_without("hedging")) return [](bool) {};
   const auto waiting = std::make_shared<std::function<bool()>>(std::move(hedge));
   scheduler_.after(std::max(kLeastOverdue, kOverdueOverUsual * usual_), [this, node, waiting] {
     if (!*waiting) return;

@@ -1,6 +1,5 @@
 #include "worker/launch/sweeps.hpp"
 
-#include "base/without.hpp"
 #include "worker/launch/halos.hpp"
 #include "worker/launch/launch.hpp"
 #include "worker/launch/tile_loans.hpp"
@@ -75,8 +74,7 @@ Sweeps::Sweeps(Launch& launch, const LaunchedLoop& loop)
         most_threads_, threads_within_memory(tile, swept.layout, pass_, swept.element_size, means));
   }
   const bool is_random = launch.message().policy.kind == placement::Policy::Kind::kRandom;
-  const bool uses_replicas =
-      !is_without("lending") && launch.workspace().lot() == nullptr && (is_on_disk_ || is_random);
+  const bool uses_replicas = launch.workspace().lot() == nullptr && (is_on_disk_ || is_random);
   halos_ = std::make_unique<Halos>(launch, *this, uses_replicas);
   add(tiles, nullptr);
   // What is lent is uploaded, which is wasted unless its step saves it as it is.
