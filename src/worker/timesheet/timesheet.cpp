@@ -58,6 +58,7 @@ void Timesheet::review(Launch& launch) {
     launch_ = launch.weak_from_this();
     host_.sampler.watch(shared_from_this());
     stopped_before_ = host_.sampler.recent_stop();
+    if (host_.pace.is_held()) take({});
   }
   const std::uint64_t mark = launch.work_mark();
   if ((done_ && mark == done_mark_) || !launch.is_idle()) return;
@@ -83,10 +84,13 @@ bool Timesheet::take(const Sample& sample) {
   if (!launch || launch->is_over()) return false;
   const bool is_idle = launch->is_idle();
   const Peers::Call* oldest = launch->peers().oldest_call();
-  const Use idle_use = was_held ? Use::kTurn : idle_use_in(*launch, is_idle, oldest);
   Sample own = sample;
   const double idle = std::exchange(entry_for(own.seen, Use::kNothing), 0);
-  entry_for(own.seen, idle_use) += idle;
+  entry_for(own.seen, idle_use_in(*launch, is_idle, oldest)) += idle;
+  if (was_held) {
+    own.seen = {};
+    entry_for(own.seen, Use::kTurn) = own.seconds * host_.threads;
+  }
   if (oldest != nullptr) {
     awaited_[oldest->request.to.node] +=
         (entry_for(own.seen, Use::kPeers) + entry_for(own.seen, Use::kCredit)) / host_.threads;
