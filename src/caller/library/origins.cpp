@@ -138,6 +138,7 @@ bool Origin::has_only_own_writes(const Origin& now) const {
     }
     const store::Unchanged whole = store::inherited(*now.claims.front(), store.map());
     std::vector<blocks::Validate> requests;
+    requests.reserve(whole.since.size());
     for (const auto& [group, index] : whole.since)
       requests.push_back({group, {earliest[group], whole.blocks}, store.cluster().own_sessions()});
     store.cluster().call_all(requests,
