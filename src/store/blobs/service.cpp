@@ -225,6 +225,14 @@ std::vector<BlobId> Service::unreferenced(GroupId group) const {
   return parts_->references.unreferenced(group);
 }
 
+std::map<BlobId, std::uint64_t> Service::arriving(GroupId group) const {
+  auto sizes = parts_->store.arriving(group);
+  std::erase_if(sizes, [&](const auto& one) {
+    return parts_->references.is_referenced({group, one.first});
+  });
+  return sizes;
+}
+
 void Service::erase(GroupId group, BlobId blob) {
   if (!parts_->references.is_referenced({group, blob})) parts_->store.erase({group, blob});
 }

@@ -55,6 +55,8 @@ class Service {
   // The blobs held here that nothing refers to, in order: those released, and those uploaded and
   // not named in the log so far. Takes time in proportion to its result.
   std::vector<BlobId> unreferenced(GroupId group) const;
+  // The sizes of those that are still being written.
+  std::map<BlobId, std::uint64_t> arriving(GroupId group) const;
   // Deletes this node's copy, unless it is referenced. After a crash or a late upload it may be
   // unreferenced() again.
   void erase(GroupId group, BlobId blob);

@@ -465,6 +465,9 @@ std::map<UserNumber, std::uint64_t> Service::uploads() const {
             storage::round_up_to_page(blobs.store().size_of({group, blob}));
       }
     }
+    // An upload may be answered before this node's own copy is written.
+    for (const auto& [blob, size] : blobs.arriving(group))
+      if (!state.is_closed(blob.call)) bytes[user_of(blob.call)] += storage::round_up_to_page(size);
     for (const auto& [call, staged] : state.transactions().writes())
       bytes[user_of(call)] += staged.bytes;
   }

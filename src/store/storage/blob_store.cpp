@@ -103,6 +103,13 @@ std::uint64_t BlobStore::size_of(const BlobKey& key) const {
   return entry == entries_.end() ? 0 : entry->second.place.size;
 }
 
+std::map<BlobId, std::uint64_t> BlobStore::arriving(GroupId group) const {
+  std::map<BlobId, std::uint64_t> sizes;
+  for (auto at = puts_.lower_bound({group}); at != puts_.end() && at->first.group == group; ++at)
+    if (!entries_.contains(at->first)) sizes[at->first.id] = at->second.footprint;
+  return sizes;
+}
+
 std::optional<Extent> BlobStore::unread_at(const BlobKey& key) const {
   const auto entry = entries_.find(key);
   if (entry == entries_.end() || !entry->second.unread) return std::nullopt;

@@ -84,6 +84,8 @@ class BlobStore {
 
   Presence presence(const BlobKey& key) const;
   std::uint64_t size_of(const BlobKey& key) const;  // 0 if it is absent.
+  // The sizes of the group's blobs that are being put, and are absent so far.
+  std::map<BlobId, std::uint64_t> arriving(GroupId group) const;
   // Where it lies, if it was found on the disk and has not been read since.
   std::optional<Extent> unread_at(const BlobKey& key) const;
   bool is_writing(const BlobKey& key) const { return puts_.contains(key); }
