@@ -50,3 +50,8 @@ The same machines then try each cure alone beside the old rules, and a power cut
 
 Which way of helping a slow machine shortens the scattered step among 128, and how long does a reserved run take there beside 19 programs? Both turn on links and
 machines that differ, and the second on 128 nodes that each give turns by themselves.
+
+## The fifth question
+
+On two sets of 128 the first stencil waited 7 to 18 s for two or three machines whose hosts starve them, and which show that even when idle. Does keeping loops off those
+shorten the run, now that workers begin their sweeps by themselves? And what does a power cut during the save cost, under the default rules?
