@@ -11,11 +11,16 @@ The usual mistake is to set first values outside a named step. The program that 
 | Refuse after any overwrite of a listed array | It stops every job that clears its scratch array at the start |
 | Refuse only if all the job's arrays are overwritten | It misses a model with two arrays, of which the program sets one |
 | Refuse once a later step uses the overwritten array | A run whose steps are all skipped prints the first values. Every way to read would need the check |
-| **Refuse if all are overwritten, or if some step has gone on from what an earlier one left there** | Chosen. A step that overwrites an array unread, or follows such a write, doesn't go on from it |
+| **Refuse if all are overwritten, or if some step has gone on from what an earlier one left there** | Chosen. A step doesn't go on from an array that it writes before it reads it, or that was overwritten whole since the last |
 
 **Another program's reset stays unseen.** One job has `step(named("init"), ...)`, and then advances the array outside named steps, by way of a second array or a file. Each later run must skip `init`.
 Its overwrite is the very call of a reset. Only the order within one process tells them apart, as there the overwrite comes before the skip. So it is with a write to part of an array, which may be a boundary's values.
-Also missed are an array that only one step has written, beside another that is kept, and one that the program read first. (`steps/job_is_skipped_for_other_values`)
+(`steps/job_is_skipped_for_other_values`)
+
+Beside another array that is kept, these are missed too: one that only one step has written, or only 0.6.0's steps, and one that steps add to before they read it. So is an array that the program read first,
+and a reset by a plain `for` in a step, as a step reports only the blocks that one write has covered. (`steps/job_is_skipped_after_a_reset_by_rows`)
+
+At first a step had to overwrite every block for its array to count as scratch. A tester's Jacobi sweep, which leaves the edge, was then refused. (`steps/job_that_zeroes_its_scratch_array_cannot_resume`)
 
 ## A job that is run again for other arrays
 

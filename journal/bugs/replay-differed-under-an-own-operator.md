@@ -7,3 +7,5 @@
 - **Not chosen:** to compare the partial results that reach the program. How far those are merged depends on where the chunks ran.
 - **Test:** `loops/replay_differs_under_an_own_operator`, which also requires that a body which repeats itself gets no conflict.
 - **Cost:** a hash for each 2,048 iterations, and 9 bytes in each partial result. It was not timed.
+  A struct that a body leaves partly unset now conflicts at a replay, if no block can be compared in its place. That was so already for `collect` and `on`. Its bytes can't be told from noise,
+  and the error names that cause. (`loops/own_operators_short_text_conflicts_at_a_replay`, expected to fail)

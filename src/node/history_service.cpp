@@ -95,7 +95,7 @@ void HistoryService::fetch_from(NodeId peer, int tries_left) {
     // The newest come first, as the peer may leave at any time.
     if (theirs.ok())
       return fetch_next(peer, std::make_shared<Runs>(theirs->rbegin(), theirs->rend()));
-    if (theirs.code() == Code::kUnreachable) asked_.erase(peer);
+    if (theirs.code() == Code::kUnreachable && tries_left == kTriesToList) asked_.erase(peer);
     if (tries_left > 0) loop_.after(kBetweenTries, [=, this] { fetch_from(peer, tries_left - 1); });
   });
 }

@@ -17,7 +17,8 @@ class HistoryService {
   // Fetches the records of the catalog's other holders, if this node is to become one of its nodes,
   // has become one or has lost its own. The holders include both ends of a move.
   void follow(NodeId self, const std::vector<NodeId>& catalog, std::vector<NodeId> holders);
-  // From one of these. A peer that is down, or whose disk hangs, doesn't count.
+  // From one of these. A peer that was down as that began, or has long given nothing, doesn't
+  // count.
   bool is_fetching(const std::set<NodeId>& peers) const;
 
  private:

@@ -88,6 +88,27 @@ TEST_F(JobLedgersOfFormat7, AScratchArrayThatItsJobRemovedBeforeTheUpgradeMayBeR
   EXPECT_EQ(save("run/1", total), Code::kExists);
 }
 
+TEST_F(JobLedgersOfFormat7, StepsWhoseResultsWereSwappedAreNotTakenForIdle) {
+  make("plot");
+  make("u");
+  for (const char* step : {"run/1", "run/2", "run/3"}) {
+    const std::string pending = ".pending/0123456789abcdef01234567";
+    make(pending);
+    ASSERT_TRUE(edit(Publish{{{pending, "next"}}, {}, {}, {step}}).status.ok());
+    change(Kind::kRelease, "u");
+    edit(Remove{"u"});
+    edit(Rename{"next", "u"});
+    change(Kind::kAccept, "run");
+  }
+  const ArrayId u = state.directory().open("u", "ann")->id;
+  ASSERT_EQ(save_idle("run/check", u), Code::kOk);
+  upgrade();
+  edit(Remove{"plot"});
+  make("plot");
+  EXPECT_EQ(save("run/1", u), Code::kExists);
+  EXPECT_EQ(save("run/check", u), Code::kInvalid);
+}
+
 // The question before it prepared may have had another answer.
 TEST_F(JobLedgers, TheDecisionChecksAgain) {
   const ArrayId a = make("a");

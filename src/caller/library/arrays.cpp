@@ -10,6 +10,7 @@
 #include "caller/library/runtime.hpp"
 #include "caller/library/steps.hpp"
 #include "caller/library/variable_watch.hpp"
+#include "caller/loops/own_changes.hpp"
 #include "store/catalog/hidden_names.hpp"
 #include "tarn/array.hpp"
 #include "tarn/error.hpp"
@@ -109,6 +110,14 @@ void put(Slot slot, const Box<kMaxRank>& box, std::span<const std::byte> values)
   admit_box(what, *reach.first, true);
   library::in_step(what, reach.second,
                    [&](loops::OpenStep& step) { return step.put(*reach.first, box, values); });
+  const loops::KnownArray& array = *reach.first;
+  if (library::open_step() != nullptr ||
+      catalog::is_hidden(library::program(what).arrays.opened_as(array.spec.id)))
+    return;
+  const Lattice indices{.first = box.first, .count = box.extents};
+  const Index first = array.layout.position_of(box.first), count = indices.size();
+  if (array.layout.position_of(indices.at(count - 1)) == first + count - 1)
+    loops::own_changes().note_elements(array, first, count, /*is_assigned=*/true);
 }
 
 }  // namespace detail
@@ -150,6 +159,7 @@ Description describe(const std::string& name) {
 std::vector<Description> list(const std::string& prefix) {
   loops::Program& program = library::program("tarn::list");
   library::finish_saves_unless_in_step();
+  loops::own_changes().note_search(prefix);
   const auto infos =
       checked("listing arrays",
               program.connection->ask<std::vector<catalog::ArrayInfo>>(

@@ -84,8 +84,8 @@ Result<Bits> in_store(loops::Program& program, const loops::KnownArray& array,
         fmt::format("{} of \"{}\"{}", what, array->spec.name, array->layout.text_of(index)),
         before.status());
   if (step == nullptr)
-    loops::own_changes().note_element(*array, array->layout.position_of(index),
-                                      op.kind == Kind::kWrite);
+    loops::own_changes().note_elements(*array, array->layout.position_of(index), 1,
+                                       op.kind == Kind::kWrite);
   return *before;
 }
 

@@ -6,6 +6,7 @@
 #include "caller/library/arrays.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/library/steps.hpp"
+#include "caller/loops/own_changes.hpp"
 #include "store/blocks/doubts.hpp"
 #include "store/catalog/hidden_names.hpp"
 #include "store/catalog/placement.hpp"
@@ -48,7 +49,11 @@ void with_bytes(const Record& record,
 
 }  // namespace
 
-Record record_of(const std::string& name) { return checked(opening(name), look_up(name)); }
+Record record_of(const std::string& name) {
+  Result<Record> record = look_up(name);
+  if (record.code() == Code::kNotFound) loops::own_changes().note_search(name);
+  return checked(opening(name), std::move(record));
+}
 
 std::optional<Record> find_record(const std::string& name) {
   Result<Record> record = look_up(name);

@@ -53,20 +53,20 @@ std::optional<catalog::NamedStep> begin_named(loops::Program& program, const std
   return catalog::NamedStep{std::move(question.name), reply.begun};
 }
 
-void note_uses(loops::Program& program, const std::set<ArrayId>& written,
-               const worker::ArrayEffects& effects, loops::Slot first_slot,
-               catalog::NamedStep& step) {
+void note_uses(loops::Program& program, const std::set<ArrayId>& written, const loops::StepLog& log,
+               loops::Slot first_slot, catalog::NamedStep& step) {
   for (const ArrayId array : written) {
     const loops::Arrays::Pointer known = program.arrays.find(array);
     if (known && known->spec.is_transient()) continue;
     step.arrays[array] = program.arrays.opened_as(array);
     step.later.opens_first |= known && known->spec.slot < first_slot;
-    if (loops::own_changes().is_overwritten(array) || (known && loops::renews(effects, *known)))
+    if (loops::own_changes().is_overwritten(array) || log.has_read_back(array) ||
+        (known && loops::renews(log.effects(), *known)))
       step.later.renewed.insert(array);
   }
   step.is_idle = step.arrays.empty();
   if (!step.is_idle) return;
-  for (const auto& [array, blocks] : effects.read) step.later.read.insert(array);
+  for (const auto& [array, blocks] : log.effects().read) step.later.read.insert(array);
   for (const auto& [slot, array] : program.arrays.census().live)
     if (!array->spec.is_transient()) step.arrays[array->spec.id] = array->spec.name;
 }

@@ -6,8 +6,8 @@
 #include <string>
 
 #include "caller/loops/program.hpp"
+#include "caller/loops/step.hpp"
 #include "store/catalog/jobs.hpp"
-#include "worker/array_effects.hpp"
 
 namespace tarn::library {
 
@@ -19,8 +19,7 @@ std::optional<catalog::NamedStep> begin_named(loops::Program& program, const std
                                               Language language = Language::kCpp);
 
 // Once its closure has run. Handles below `first_slot` are older than the step.
-void note_uses(loops::Program& program, const std::set<ArrayId>& written,
-               const worker::ArrayEffects& effects, loops::Slot first_slot,
-               catalog::NamedStep& step);
+void note_uses(loops::Program& program, const std::set<ArrayId>& written, const loops::StepLog& log,
+               loops::Slot first_slot, catalog::NamedStep& step);
 
 }  // namespace tarn::library

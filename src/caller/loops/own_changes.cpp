@@ -7,7 +7,7 @@ namespace {
 
 // Each question to the catalog carries this many arrays or names at most.
 constexpr std::size_t kMostChangesTold = 256;
-constexpr Index kMostElementsFollowed = 1 << 20;
+constexpr std::size_t kMostRunsFollowed = 1 << 12;
 
 bool has_all(const RangeSet& set, std::uint64_t count) {
   return !set.empty() && set.runs().begin()->first == 0 && set.runs().begin()->second >= count;
@@ -56,18 +56,27 @@ void OwnChanges::note_saved(const Arrays& arrays, const worker::ArrayEffects& ef
   }
 }
 
-void OwnChanges::note_element(const KnownArray& array, Index position, bool is_assigned) {
+void OwnChanges::note_elements(const KnownArray& array, Index position, Index count,
+                               bool is_assigned) {
   const std::lock_guard lock(mutex_);
   Use& use = uses_[array.spec.id];
   use.was_read |= !is_assigned;
-  if (!is_assigned || array.layout.size() > kMostElementsFollowed) return;
-  use.elements.add(position);
+  if (!is_assigned || use.elements.runs().size() > kMostRunsFollowed) return;
+  use.elements.add(position, position + count);
   if (has_all(use.elements, array.layout.size())) note_whole(array.spec.id, use);
 }
 
 void OwnChanges::note_clearing(const std::string& name, bool had_array) {
   const std::lock_guard lock(mutex_);
-  if (cleared_.size() < kMostChangesTold) cleared_[name] |= had_array;
+  const auto has_name = [&](const std::string& prefix) { return name.starts_with(prefix); };
+  if (cleared_.size() < kMostChangesTold &&
+      (had_array || std::ranges::none_of(searched_, has_name)))
+    cleared_[name] |= had_array;
+}
+
+void OwnChanges::note_search(const std::string& prefix) {
+  const std::lock_guard lock(mutex_);
+  searched_.insert(searched_.size() < kMostChangesTold ? prefix : "");
 }
 
 void OwnChanges::forget(ArrayId array) {
@@ -84,12 +93,16 @@ bool OwnChanges::is_overwritten(ArrayId array) const {
 std::set<ArrayId> OwnChanges::begin_step_of(const std::string& job) {
   const std::lock_guard lock(mutex_);
   cleared_.clear();
-  return accepted_.contains(job) ? std::set<ArrayId>{} : reset_;
+  searched_.clear();
+  std::set<ArrayId> reset = reset_;
+  if (accepted_.contains(job))
+    for (const ArrayId array : accepted_.at(job)) reset.erase(array);
+  return reset;
 }
 
 catalog::Cleared OwnChanges::accept(const std::string& job) {
   const std::lock_guard lock(mutex_);
-  accepted_.insert(job);
+  if (!reset_.empty()) accepted_[job] = reset_;
   return cleared_;
 }
 

@@ -12,14 +12,17 @@ namespace tarn::loops {
 class OwnChanges {
  public:
   void note_saved(const Arrays& arrays, const worker::ArrayEffects& effects, bool is_named);
-  void note_element(const KnownArray& array, Index position, bool is_assigned);
+  // Outside any step, of consecutive elements.
+  void note_elements(const KnownArray& array, Index position, Index count, bool is_assigned);
   // The program has removed or replaced whatever had the name.
   void note_clearing(const std::string& name, bool had_array);
+  // It has asked whether such names have arrays, so it may clear one only because it has none.
+  void note_search(const std::string& prefix);
   void forget(ArrayId array);
 
   // Whether all of it has been overwritten since a named step of this program's wrote it.
   bool is_overwritten(ArrayId array) const;
-  // Those that were not read before that, unless the program has accepted the job.
+  // Those that were not read before that, unless the program has since accepted the job.
   std::set<ArrayId> begin_step_of(const std::string& job);
   catalog::Cleared accept(const std::string& job);
 
@@ -36,8 +39,9 @@ class OwnChanges {
   mutable std::mutex mutex_;
   std::map<ArrayId, Use> uses_;
   std::set<ArrayId> reset_;
-  catalog::Cleared cleared_;  // Since the last named step began.
-  std::set<std::string> accepted_;
+  catalog::Cleared cleared_;                           // Since the last named step began.
+  std::set<std::string> searched_;                     // Likewise.
+  std::map<std::string, std::set<ArrayId>> accepted_;  // What `reset_` then held, by job.
 };
 
 OwnChanges& own_changes();

@@ -55,11 +55,16 @@ void StepLog::append(Operation operation, const worker::Outcome& outcome, Durati
 // What the step has overwritten in full owes nothing to the snapshot.
 void StepLog::note(const worker::ArrayEffects& more) {
   for (const auto& [array, blocks] : more.read) {
+    if (!effects_.arrays_written.contains(array)) read_first_.insert(array);
     const auto own = effects_.overwritten.find(array);
     effects_.read[array].add(own == effects_.overwritten.end() ? blocks
                                                                : blocks.without(own->second));
   }
   effects_.add(writes_in(more));
+}
+
+bool StepLog::has_read_back(ArrayId array) const {
+  return effects_.read.contains(array) && !read_first_.contains(array);
 }
 
 void StepLog::note_all_read(const std::map<Slot, Arrays::Pointer>& arrays) {

@@ -30,6 +30,8 @@ class StepLog {
   // On its operations, and so about what a replay takes.
   Duration spent() const { return spent_; }
   const worker::ArrayEffects& effects() const { return effects_; }
+  // Whether it has read the array, but only after it had written some of it.
+  bool has_read_back(ArrayId array) const;
 
   // Has the operation share what it can of its globals with earlier ones. This comes before its
   // bytes are counted or it is appended.
@@ -67,6 +69,7 @@ class StepLog {
   std::size_t kept_bytes_ = 0;
   Duration spent_{};
   worker::ArrayEffects effects_;
+  std::set<ArrayId> read_first_;
 };
 
 struct Step {

@@ -20,12 +20,15 @@ std::string StepName::step_in_other_language() const {
                                           : std::string(kPythonsPrefix) + step;
 }
 
-// No array holds anything of a step that is in no span, so it may be run again.
+// A span starts again when a name that the job had given up is used anew. If that may have
+// happened, only the steps after all spans are taken to be idle.
 void Ledger::mark_old_idle_steps() {
   if (is_blind || (!has_written && !arrays.empty())) return;
   RangeSet writers;
+  const bool reuses_names = std::ranges::any_of(
+      arrays, [](const auto& item) { return item.second.is_alias || !item.second.is_needed; });
   for (const auto& [name, listed] : arrays)
-    if (listed.first_age <= listed.age) writers.add(listed.first_age, listed.age + 1);
+    writers.add(reuses_names ? 0 : std::min(listed.first_age, listed.age), listed.age + 1);
   for (const auto& [step, age] : steps)
     if (age > 0 && !writers.contains(age)) later.inputs[step][kAnyOldArray];
 }

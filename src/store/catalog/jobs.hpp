@@ -148,7 +148,7 @@ struct NamedStep {
     static constexpr std::uint32_t kSinceFormat = 8;
     std::set<ArrayId> read;    // If it is idle.
     bool opens_first = false;  // One of those that it wrote was open before it began.
-    // Those that it, or its program since the last step, has overwritten whole.
+    // Those that it has written before it read them, or that were overwritten whole since the last.
     std::set<ArrayId> renewed;
     TARN_FIELDS(read, opens_first, renewed)
   } later;

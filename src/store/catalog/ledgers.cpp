@@ -256,14 +256,17 @@ Status Ledgers::check_skip(const JobKey& key, const Ledger& ledger, const StepNa
       inputs != ledger.later.inputs.end()) {
     if (const auto names = replaced_inputs(key.first, ledger, inputs->second, present);
         !names.empty()) {
-      return fault(Code::kInvalid,
-                   "it was saved before, when it {3} \"{0}\" and wrote nothing, and another array "
-                   "is now \"{0}\". So it can neither be skipped nor run, and nothing was written. "
-                   "To have this one step run again, run `tarn job forget {1}`. To have it "
-                   "skipped, run `tarn job accept {2}`, or call accept_job() in the program that "
-                   "replaces the array",
-                   names.front(), for_shell(name.given()), for_shell(name.job),
-                   inputs->second.contains(Ledger::kAnyOldArray) ? "may have read" : "read");
+      const bool is_old = inputs->second.contains(Ledger::kAnyOldArray);
+      return fault(
+          Code::kInvalid,
+          "it was saved before, when it {3}read \"{0}\" and {4} nothing, and another array "
+          "is now \"{0}\". So it can neither be skipped nor run, and nothing was written. "
+          "To have this one step run again{5}, run `tarn job forget {1}`. To have it "
+          "skipped, run `tarn job accept {2}`, or call accept_job() in the program that "
+          "replaces the array",
+          names.front(), for_shell(name.given()), for_shell(name.job), is_old ? "may have " : "",
+          is_old ? "written" : "wrote",
+          is_old ? ", and only if you know that it saved no values" : "");
     }
   }
   const auto is_missing = [&](const Listed& listed) {
@@ -327,9 +330,10 @@ Status Ledgers::check_reset(const std::string& user, const std::string& step, co
     return fault(
         Code::kInvalid,
         "it was saved before, and this program has since overwritten all of \"{0}\", which "
-        "held its result. So it can neither be skipped nor run. Set first values within a "
-        "named step, reset the job's other arrays, and run `tarn job forget {1}`. If "
-        "\"{0}\" is only scratch space, have the program call accept_job() first",
+        "held its result. So it can neither be skipped nor run. If \"{0}\" is only scratch space, "
+        "have the program call accept_job() after that. Otherwise set first values within a named "
+        "step, "
+        "reset the job's other arrays, and run `tarn job forget {1}`",
         array_name, for_shell(name.job));
   }
   return {};
