@@ -266,8 +266,8 @@ class Job:
         self.import_total(self.export())
 
     def deliver_other_rain(self) -> None:
-        if OLD_BIN and not has_ledgers and not self.is_cpp:
-            return  # Release 0.5.0 left no trace of which of Python's steps wrote nothing.
+        if OLD_BIN and not self.is_cpp and (not has_ledgers or self.habits != ["counts"]):
+            return  # The old release left no sure trace of which steps wrote nothing.
         self.clear(self.folder + "rain")
         self.do("make", self.folder + "rain", 0, self.draw.choice([-1, 1]))
 
