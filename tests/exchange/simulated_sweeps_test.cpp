@@ -171,7 +171,8 @@ class World {
   std::vector<Parcel> parcels_;
   placement::Holders holders_;
   std::optional<placement::Planner> planner_;
-  placement::Helpers helpers_{true};
+  placement::Helpers helpers_{
+      true, {{NodeId{0}, NodeId{1}}, {NodeId{1}, NodeId{2}}, {NodeId{2}, NodeId{0}}}};
   placement::Plan plan_;
   placement::LoadReport report_;
 };

@@ -83,8 +83,14 @@ void forget_stale_copies(WorkerGroup& workers, const worker::StartLaunch& messag
     if (message.written.contains(spec.id)) placement::forget(workers.holders(), spec.slot);
 }
 
-placement::Helpers helpers_for(const worker::StartLaunch& message) {
-  return placement::Helpers(message.policy.kind == placement::Policy::Kind::kRandom);
+placement::Helpers helpers_for(WorkerGroup& workers, const worker::StartLaunch& message) {
+  placement::Helpers::Neighbours neighbours;
+  const std::vector<NodeId>& homes = workers.homes().main;
+  for (std::size_t group = 0; group < std::min(homes.size(), workers.map().groups.size()); ++group)
+    for (const NodeId replica : workers.map().groups[group])
+      if (replica != homes[group]) neighbours.emplace(homes[group], replica);
+  return placement::Helpers(message.policy.kind == placement::Policy::Kind::kRandom,
+                            std::move(neighbours));
 }
 
 // What its members' threads share.
@@ -195,7 +201,7 @@ class Rounds {
   Program& program_ = workers_.program();
   worker::StartLaunch message_;
   SharedRounds* const convoy_;  // Null unless it is in a convoy.
-  placement::Helpers helpers_ = helpers_for(message_);
+  placement::Helpers helpers_ = helpers_for(workers_, message_);
   std::vector<history::Part> parts_;  // Of the last round that all answered.
   const Time began_ = program_.connection->loop().now();
   std::optional<placement::Planner> planner_;  // Unless it is a single call.
@@ -211,7 +217,7 @@ Outcome run_rounds(WorkerGroup& workers, worker::StartLaunch message) {
 
 std::vector<Outcome> run_rounds(WorkerGroup& workers, std::vector<worker::StartLaunch> messages) {
   forget_stale_copies(workers, messages.front());
-  SharedRounds convoy{helpers_for(messages.front())};
+  SharedRounds convoy{helpers_for(workers, messages.front())};
   std::vector<Outcome> outcomes(messages.size());
   const auto run = [&](std::size_t k) {
     const exact::OwnArithmetic own_arithmetic;

@@ -109,6 +109,8 @@ void SharedSweep::pause(Launch& member) {
 void SharedSweep::describe(placement::WorkerLoad& load) {
   const Members all = members();
   load.may_help = is_following_up_ || are_between_sweeps(all);
+  load.is_taking =
+      std::ranges::any_of(all, [](const auto& one) { return one->handing().awaits_records(); });
   const std::optional<LastRange> last = find_last_range(all);
   if (!last) return;
   load.ranges_ahead = last->count;
