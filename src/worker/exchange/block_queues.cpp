@@ -84,16 +84,7 @@ void BlockQueues::sweep_again() {
   if (!is_sweeping()) begin_next_sweep();
 }
 
-bool BlockQueues::sweep_writes() {
-  const std::lock_guard lock(mutex_);
-  if (!is_paced_ || is_sweeping() || iterations_ > 0 || count_ < least_writes_) return false;
-  next_holds_writes_ = false;
-  begin_next_sweep();
-  return yields_ = true;
-}
-
 void BlockQueues::begin_next_sweep() {
-  yields_ = false;
   holds_writes_ = *std::exchange(next_holds_writes_, {});
   piles_.add_all(put_back_);
   began_ = std::chrono::steady_clock::now();
@@ -166,7 +157,6 @@ void BlockQueues::begin_sweep() {
 
 Result<std::optional<Slice>> BlockQueues::take(std::size_t most) {
   Lock lock(mutex_);
-  holds_writes_ |= yields_ && iterations_ > 0;
   for (int late_openings = 0; !window_.empty();) {
     if (!is_paced_ && is_between_rounds_) {
       std::size_t left = rounds_left_;
@@ -196,7 +186,6 @@ Result<std::optional<Slice>> BlockQueues::take(std::size_t most) {
       holds_writes_ |= !block.writes;
       return std::optional(cut(queue, block.writes ? kMostWrites : most));
     } else if (is_paced_) {
-      if (yields_ && !holds_writes_) least_writes_ = written_ / 4 + 1;
       next_holds_writes_ ? begin_next_sweep() : window_.clear();
     } else {
       begin_sweep();
@@ -335,11 +324,7 @@ Slice BlockQueues::cut(Queues::iterator queue, std::size_t most) {
   }
   count_ -= slice.count;
   records_ += slice.count;
-  if (!slice.key.writes)
-    iterations_ -= slice.count;
-  else
-    written_ += slice.count,
-        least_writes_ = yields_ && count_ == 0 ? written_ / 4 + 1 : least_writes_;
+  if (!slice.key.writes) iterations_ -= slice.count;
   rest.own -= slice.own;
   rest.count -= slice.count;
   if (rest.count == 0) queues_.erase(queue);

@@ -53,8 +53,6 @@ class BlockQueues {
 
   // A paced sweep for iterations alone, without leave. It follows any present one.
   void sweep_again();
-  // One for writes alone, if so many wait that it is worth their blocks. Any iteration ends it.
-  bool sweep_writes();
 
   struct Progress {
     bool has_swept = false;
@@ -158,9 +156,6 @@ class BlockQueues {
   std::uint32_t sweeps_ = 0;
   bool has_swept_ = false;
   bool holds_writes_ = false;
-  bool yields_ = false;
-  std::size_t written_ = 0;
-  std::size_t least_writes_ = 1;
   bool is_between_rounds_ = true;
 };
 

@@ -77,16 +77,6 @@ void SharedSweep::review() {
   const Members all = members();
   Members due;
   std::ranges::copy_if(all, std::back_inserter(due), [&](const auto& one) { return is_due(*one); });
-  if (due.empty() && are_between_sweeps(all)) {
-    for (const auto& member : all) {
-      if (leaves_[member->ref().member].passes < 2 || member->kernel().ordered ||
-          !member->exchange().queues().progress().has_swept ||
-          !member->exchange().queues().sweep_writes())
-        continue;
-      is_following_up_ = true;
-      member->add_work();
-    }
-  }
   if (due.empty() || !std::ranges::all_of(all, has_only_sweeps_left)) return;
   if (std::ranges::any_of(due, [](const auto& one) { return awaits_first_sweep(*one); })) {
     std::erase_if(due, [](const auto& one) { return !awaits_first_sweep(*one); });
