@@ -78,7 +78,7 @@ pairs of runs, in turn, on a very busy machine. None was repeated on an idle one
 
 ## The finer rules, as of 0.6.0
 
-The outline and the terms are in [internals/exchange](../docs/internals/exchange.md).
+The outline and the terms are in [internals/exchange](../docs/internals/exchange.md). [Later measurements](local-sweeps.md) changed both going round and handing.
 
 ### Beyond memory
 
