@@ -21,8 +21,6 @@ constexpr Duration kHoldWhileFlappingFor = 9500ms;
 constexpr double kLeastUsualProcessors = 0.8;
 constexpr double kLeastSpeed = 0.001;
 constexpr double kLeastUsefulSpeed = 0.05;
-// That doesn't set a node aside, so it goes on getting its copies of blobs.
-constexpr double kSpeedWhileStarved = 0.4;
 // Its node reads blobs from other machines.
 constexpr double kSpeedWithoutDisk = 0.9;
 // A slower disk would hold up even a worker's start.
@@ -69,8 +67,7 @@ const char* name_of(Resource resource) {
 
 double ProcessorUse::part_left() const {
   const double left = std::min(idle + own, quota.value_or(cores));
-  return std::min(is_starved ? kSpeedWhileStarved : 1,
-                  left / std::max(1.0, std::min(cores, threads)));
+  return std::min(1.0, left / std::max(1.0, std::min(cores, threads)));
 }
 
 double Health::speed_of(NodeId node) const {

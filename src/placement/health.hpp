@@ -28,10 +28,9 @@ struct ProcessorUse {
   double own = 0;  // Used by the node and its workers.
   double threads = 0;
   std::optional<double> quota;  // The most cores that a control group lets the pool use.
-  bool is_starved = false;      // As Starvation says of its machine.
-  TARN_FIELDS(pool, cores, idle, own, threads, quota, is_starved)
+  TARN_FIELDS(pool, cores, idle, own, threads, quota)
 
-  // The part of its threads' cores that other programs, the quota and the host leave to Tarn.
+  // The part of its threads' cores that other programs and the quota leave to Tarn.
   double part_left() const;
 };
 

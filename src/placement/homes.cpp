@@ -8,19 +8,11 @@
 namespace tarn::placement {
 namespace {
 
-constexpr double kSlowestOfUse = 0.55;
-constexpr double kLeastPartOfUse = 1.0 / 64;  // Of the whole cluster's work.
-
 double time_for(int groups, double speed) {
   return speed > 0 ? groups / speed : std::numeric_limits<double>::infinity();
 }
 
 }  // namespace
-
-double speed_among(std::size_t nodes, double speed) {
-  return speed < std::min(kSlowestOfUse, kLeastPartOfUse * static_cast<double>(nodes)) ? speed / 2
-                                                                                       : speed;
-}
 
 std::vector<NodeId> choose_homes(std::span<const NodeId> leaders,
                                  std::span<const std::vector<NodeId>> replicas,

@@ -6,8 +6,6 @@
 
 #include "placement/gauge.hpp"
 #include "placement/homes.hpp"
-#include "placement/slices.hpp"
-#include "placement/starvation.hpp"
 
 namespace tarn::placement {
 namespace {
@@ -199,47 +197,6 @@ TEST_F(Judged, ProcessorsThatOthersShareCountInProportion) {
   nodes[kVictim].processors->own = 0.4;
   run_for(2s);
   EXPECT_THAT(aside(), ElementsAre(kVictim));
-}
-
-TEST_F(Judged, AStarvedNodeWithCoresToSpareIsSlowButKeepsItsCopies) {
-  nodes[kVictim].processors = {3, 4, 3, 0, 2, std::nullopt, true};
-  run_for(2s);
-  EXPECT_LT(judge.health().speed_of(kVictim), 0.5);
-  EXPECT_THAT(aside(), IsEmpty());
-  for (auto& [node, measurements] : nodes) measurements.processors->is_starved = true;
-  run_for(10s);
-  EXPECT_THAT(judge.health().slow, IsEmpty());
-}
-
-TEST(Starvation, ShowsWhileIdleAndYieldsToAFewBusySeconds) {
-  Starvation machine;
-  machine.note(0.01, 0.01);
-  EXPECT_FALSE(machine.is_starved());
-  for (int tick = 0; tick < 4000; ++tick) machine.note(0.005, 0.003);
-  EXPECT_TRUE(machine.is_starved());
-  for (int tick = 0; tick < 4; ++tick) machine.note(0.25, 0.02);
-  EXPECT_FALSE(machine.is_starved());
-  for (int tick = 0; tick < 40; ++tick) machine.note(0.25, tick == 39 ? 0.25 : 0.1);
-  EXPECT_FALSE(machine.is_starved());
-}
-
-TEST(SlowNodes, GetTheirShareAmongFewAndNothingAmongMany) {
-  for (const std::uint32_t count : {8U, 128U}) {
-    std::vector<NodeId> members;
-    std::vector<std::vector<NodeId>> replicas;
-    std::vector<std::size_t> groups;
-    for (std::uint32_t k = 0; k < count; ++k) {
-      members.push_back(NodeId{k});
-      replicas.push_back({NodeId{k}, NodeId{(k + 1) % count}, NodeId{(k + 2) % count}});
-      groups.push_back(k);
-    }
-    const auto speed_of = [&](NodeId node) {
-      return speed_among(count, node == kVictim ? 0.54 : 1);
-    };
-    const HomeTable homes = spread(choose_homes(members, replicas, members, speed_of), replicas,
-                                   groups, speed_of, [](NodeId) { return 1.0; });
-    EXPECT_EQ(homes.nodes().size(), count == 8 ? count : count - 1);
-  }
 }
 
 TEST_F(Judged, MildSlownessCountsOnceItLasts) {

@@ -17,12 +17,11 @@ constexpr std::uint64_t kFewestBlocksToSlice = 2;  // For each group.
 // Among many nodes, one or another is always coming back, and is not worth a wait for saves.
 constexpr std::size_t kNodesPerSpare = 32;
 
-placement::SpeedOf speeds_in(const Program& program, const catalog::ClusterMap& map) {
-  return [&program, nodes = map.members.size(), now = program.connection->loop().now(),
-          health = program.health.view(), paces = program.lots.paces()](NodeId node) {
+placement::SpeedOf speeds_in(const Program& program) {
+  return [&program, now = program.connection->loop().now(), health = program.health.view(),
+          paces = program.lots.paces()](NodeId node) {
     if (program.recovery.nodes()->is_suspect(node, now)) return 0.0;
-    return placement::speed_among(nodes,
-                                  std::min(health->speed_of(node), paces.speed_of(node, now)));
+    return std::min(health->speed_of(node), paces.speed_of(node, now));
   };
 }
 
@@ -43,7 +42,7 @@ std::vector<NodeId> homes_for(const std::vector<NodeId>& leaders, const catalog:
     const auto [first, count] = catalog::tier_of(map, static_cast<GroupId>(homes.size()));
     std::ranges::copy(placement::choose_homes(std::span(leaders).subspan(first, count),
                                               std::span(map.groups).subspan(first, count), members,
-                                              speeds_in(program, map)),
+                                              speeds_in(program)),
                       std::back_inserter(homes));
   }
   return homes;
@@ -70,7 +69,7 @@ placement::HomeTable sliced(std::span<const NodeId> nodes, const ChosenHomes& li
   if (like.fullest.empty()) return {.main = {homes.begin(), homes.end()}};
   const exact::OwnArithmetic own_arithmetic;
   return placement::spread(homes, std::span(map.groups).subspan(first, count), like.fullest,
-                           speeds_in(program, map), sizes_in(program));
+                           speeds_in(program), sizes_in(program));
 }
 
 // A workspace of one group, as a single call has, can be at home anywhere.
@@ -84,7 +83,7 @@ std::vector<NodeId> avoiding_queues(std::vector<NodeId> homes, const catalog::Cl
   std::vector<NodeId> others;
   for (std::size_t k = 1; k <= std::min(kOtherHomes, map.members.size()); ++k)
     others.push_back(map.members[(group * kOtherHomes + k) % map.members.size()].id);
-  const placement::SpeedOf speed_of = speeds_in(program, map);
+  const placement::SpeedOf speed_of = speeds_in(program);
   for (std::vector<NodeId>* nodes : {&replicas, &others})
     std::erase_if(*nodes, [&](NodeId node) { return speed_of(node) < 1; });
   homes.at(group) = program.queues.choose(homes.at(group), replicas, others, now_ns(program));
@@ -128,7 +127,7 @@ bool can_improve_on(const ChosenHomes& present, Program& program, const catalog:
   if (next == now) return false;
   const auto time_on = [&](const placement::HomeTable& homes) {
     return placement::time_on(homes, std::span(map.groups).subspan(present.tier.first),
-                              speeds_in(program, map), sizes_in(program));
+                              speeds_in(program), sizes_in(program));
   };
   const std::size_t nodes = now.nodes().size();
   return next.nodes().size() > nodes + nodes / kNodesPerSpare ||
@@ -150,7 +149,7 @@ NodeId runner_for(const Program& program, const catalog::ClusterMap& map, NodeId
                   const Operation::OnCall& call, std::size_t packed_size) {
   std::vector<NodeId> near;
   std::vector<NodeId> far;
-  const placement::SpeedOf speed_of = speeds_in(program, map);
+  const placement::SpeedOf speed_of = speeds_in(program);
   for (const catalog::Member& member : map.members)
     if (speed_of(member.id) == 1) (is_on_this_machine(member) ? near : far).push_back(member.id);
 

@@ -20,7 +20,6 @@ namespace {
 // Columns of /proc/stat.
 constexpr std::array<std::size_t, 3> kNiceIdleAndWaiting{2, 4, 5};
 constexpr std::size_t kStolen = 8;
-constexpr std::array<std::size_t, 6> kBusyAndStolen{1, 2, 3, 6, 7, kStolen};
 
 // Calls `take` with the words of each line.
 template <class Take>
@@ -130,19 +129,6 @@ Cores own_cores() {
   cores.pool = storage::checksum_of(std::as_bytes(std::span(name)));
   cores.idle_seconds = static_cast<double>(ticks) / static_cast<double>(::sysconf(_SC_CLK_TCK));
   return cores;
-}
-
-Demand machine_demand() {
-  static const double kTicksPerSecond =
-      static_cast<double>(::sysconf(_SC_CLK_TCK) * ::sysconf(_SC_NPROCESSORS_ONLN));
-  std::string line;
-  std::getline(std::ifstream("/proc/stat"), line);
-  const std::vector<absl::string_view> words = absl::StrSplit(line, ' ', absl::SkipEmpty());
-  if (words.size() <= kStolen) return {};
-  std::uint64_t asked = 0;
-  for (const std::size_t column : kBusyAndStolen) asked += number_in(words[column]);
-  return {static_cast<double>(asked) / kTicksPerSecond,
-          static_cast<double>(number_in(words[kStolen])) / kTicksPerSecond};
 }
 
 }  // namespace tarn::health

@@ -42,11 +42,4 @@ struct Cores {
 // Those on which the calling thread may run.
 Cores own_cores();
 
-// In seconds of the mean core of the whole machine, which all its nodes therefore agree on.
-struct Demand {
-  double asked = 0;   // Busy or stolen.
-  double stolen = 0;  // By its host.
-};
-Demand machine_demand();
-
 }  // namespace tarn::health

@@ -13,7 +13,6 @@
 #include "node/health/counters.hpp"
 #include "placement/gauge.hpp"
 #include "placement/health.hpp"
-#include "placement/starvation.hpp"
 #include "store/storage/disk.hpp"
 
 namespace tarn::health {
@@ -166,8 +165,6 @@ class ProcessorMeter {
   std::uint32_t threads_;
   Rise own_;
   std::deque<Sample> samples_;
-  Demand demand_ = machine_demand();
-  placement::Starvation starvation_;
 };
 
 }  // namespace tarn::health
