@@ -55,3 +55,7 @@ machines that differ, and the second on 128 nodes that each give turns by themse
 
 On two sets of 128 the first stencil waited 7 to 18 s for two or three machines whose hosts starve them, and which show that even when idle. Does keeping loops off those
 shorten the run, now that workers begin their sweeps by themselves? And what does a power cut during the save cost, under the default rules?
+
+## The sixth question
+
+What do all the changes that were kept gain over 0.6.0, on the same 128 machines in turn, beyond memory and in it? Sets of 8 of them give the weak scaling.
