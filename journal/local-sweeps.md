@@ -44,6 +44,9 @@ All runs are single ones of two steps, on 128 machines, and printed the right li
 | routes ignore the nodes' speeds | it was on in the last three rows, but not in their control | dropped, as the control copied no more |
 | the first plan is made from most workers' answers | reasoned only | in memory one late branch of the launch idles everybody for 0.3 to 0.8 s. But that branch is late by as much itself |
 
+**Sweeping at once may even cost something.** Later runs had it without the replicas' help. Their steps took 20.2 to 27.8 s, with 11 to 19% for the store. Runs with 0.6.0's rules had taken 16.6 to 24.0 s, with 9 to 11%.
+But those were other fleets, on which the stencils were quicker too. If it is so, the likely cause is that helpers follow up more often, and read handed blocks again. Time the two rules in turn before building on this one.
+
 Sixteen nodes on one machine, slowed to drawn speeds, took 12.3 s with replicas first and 14.3 without. Five nodes of `bench/uneven/lookups spell` took 5.4, 7.4 and 5.9 s, against 6.2, 5.9 and 8.2 for 0.6.0. That machine was very busy.
 
 ## Mistakes on the way
