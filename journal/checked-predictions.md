@@ -77,6 +77,9 @@ Long iterations show only as a round in which none starts. At first any such rou
 iterations after 20 ms, while it waited for its first answers. And in three runs on 128 machines, one sum of `hits` in each was lent from a machine that had lost half of its cores. Such a round now counts only if a thread is in a body,
 and the worker has computed for half of it outside opening.
 
+With that, five more runs on 128 machines lent nothing of any sum. Their two sums of `hits` took 1.1 to 1.6 s, and they made 2,800 to 4,400 copies. The lookups' longest predictions added up to 12 to 35 s, for steps that took 43 to 51.
+The rule costs something on busy cores: the 8 long iterations above then took 0.22 to 0.37 s, as a first loan may come a round later.
+
 ## Dense loops never waited for records
 
 The fill's 56% and the sums' 70% for "records" were a wrong label. Every plan woke each idle worker to look for records, and the timesheet took that for more work. They were waiting for the slowest
@@ -87,7 +90,30 @@ What stands in the way is one machine in 128 that takes two to four times as lon
 
 The fill's launch, 0.33 s in every run, is the start of the slowest of 128 workers. It is paid once. The 0.7 s before it is the removal of the last run's arrays: with none, it was 0.16.
 
+So the fill and the small sums still took 6.7 to 13 s in the four calm runs of those five, and the target of 1.5 times the 2.7 s of 8 machines is **missed**.
+
 ## Waiting for saves
 
 A step waits for earlier saves if new homes would be a tenth quicker, or had even one more node. On 128 machines that happened before every step, and once it was 0.95 s to go from 125 nodes to 126.
 More nodes now count only if they are over a 32nd more. Whether the tenth would have caused that wait anyway is not in the report.
+
+## The grid
+
+On three nodes, two even points took 1.9 and 2.6 times as long as shipping, because [every owner looked hot](bugs/even-calls-found-hot-owners.md). Without that they took 1.03 and 1.06 times.
+
+The whole grid was then run once, on six nodes at 2.5 Gbit/s, with other programs' compilers on the same cores. **It had 29 of 36 points within 10%, so the target of 34 is not shown.** The geometric mean was 1.02, and the worst 1.45.
+That run says little. Four of the seven misses had 64 KiB of arguments, where the model's report shows that it fetched every call and lent nothing, just as the best fixed policy does. It needs an idle machine.
+The manual's table is still 0.6.0's.
+
+## A pause, and a slow link
+
+`./run bench placement faults --nodes 4`, four times on four busy cores, with loops of 1 to 2 s. Times count from the fault's start.
+
+| | |
+|---|---|
+| a paused node has a stand-in after | 0.18 to 0.23 s |
+| but that loop takes | 3.5 to 4.2 s, which is no less than waiting for the node would |
+| with a link ten times slower, calls that fetch have risen by the loop that ends after | 1.1 to 2.1 s, though in two of the runs by no more than the load had moved them before |
+| the first loop without that node begins after | 1.7, 2.1, 2.6 and **3.7** s. That last run's loops took 2 s, and homes change only between loops |
+
+In the paused loop, threads waited for peers for 39% of the time. Perhaps the stand-in's reads wait for the paused node's groups: that was not looked into.
