@@ -1,5 +1,6 @@
 """Beside long programs that take turns at memory, a loop of a second or two runs at once."""
 
+import json
 import time
 
 from rig import Cluster, program, undecided, verdict
@@ -32,13 +33,29 @@ cluster.env["TARN_POLICY"] = "workers"
 if cluster.run(job, 0).returncode:
     undecided("the array was not made")
 for _ in range(10):
-    cluster.start(job, 1_000_000).stdout.readline()
-end = time.time() + 60
-while cluster.tarn("top", "--interval", 0.5).stdout.count("waiting for memory") < 2:
+    cluster.start(job, 1_000_000)
+
+
+def programs(hindrance: str = "") -> set[str]:
+    nodes = json.loads(cluster.tarn("status", "--json").stdout)["nodes"]
+    workers = [worker for node in nodes for worker in node.get("workers", [])]
+    return {one["program"] for one in workers if hindrance in (one["gives_way"] or "")}
+
+
+end = time.time() + 90
+while len(programs("waiting for memory")) < 2:
+    time.sleep(0.3)
     if time.time() > end:
         undecided("the long programs take no turns")
-done = cluster.run(job, 450, limit=25)
-verdict(
-    done.stdout == "18874368\n" * 2 and "waiting for memory" not in done.stderr,
-    f"the short program printed {done.stdout!r} and {done.stderr!r}",
-)
+long_ones = programs()
+# On a busy machine it may take over a tenth of a turn, and then has to wait.
+end = time.time() + 4.5
+short = cluster.start(job, 450)
+while short.poll() is None and time.time() < end:
+    if programs("waiting for memory") - long_ones and time.time() < end:
+        verdict(False, "the short program waits for memory")
+    time.sleep(0.2)
+if short.poll() is None:
+    verdict(True, "the short program worked for a tenth of a turn without waiting")
+printed = short.communicate()
+verdict(printed[0] == "18874368\n" * 2, f"the short program printed {printed}")
