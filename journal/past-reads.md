@@ -8,8 +8,9 @@ another program has changed the array since the first of them. That needs no tra
 
 - A formula or graph that can't take elements from an array of the program's is read afresh, and needs no past read. Weights and other smaller operands of arithmetic don't count.
 - Values that have stayed in xarray go by their own read. Once their memory is handed out, or unknown values are mixed in, they go by the first read too.
-- After a conflict, the next read becomes the first. The old one stays with the refused values, so to repeat the save fails again. `.load()` clears it.
-- Another thread's change conflicts if it came after the saving thread's latest read. So `dask.array.store`, and then a read, is no conflict.
+- After a conflict, the next read becomes the first, and a formula that reads the array counts as one. The old one stays with the refused values, so to repeat the save fails again. `.load()` clears it.
+- Another thread's change conflicts if it came after the saving thread's first read. Dask's threads act for the one that started them, so `dask.array.store` is no conflict.
+  To go by the latest read let one look excuse stale values, as a tester showed.
 
 **The program's own writes.** A block keeps only its last writer, so an own write would hide a rival's. Each replica now lists the last change of an array's latest 32 sessions,
 and `Validate` may name the caller's sessions. The list is not saved, and no log entry depends on it. A replica that lacks it answers as before, which is a conflict.

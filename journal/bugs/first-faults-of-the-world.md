@@ -9,4 +9,5 @@
   but for its large arrays, and stand-ins take part in patterns. `pop` takes constant time. A small constant is listed, and not pickled.
 - **Tests:** `tasks/set_that_its_members_refer_to_is_empty_in_a_task`, `setting_found_by_getattr_has_another_type_in_a_task`,
   `emptying_a_set_in_a_task_takes_quadratic_time`, and `test_tasks_world.py`. None bounds the time for many objects.
-- **Cost:** 50,000 objects took 4.7 s on a busy machine, and 1.6 s with 0.6.0. `type(x)` is still wrong for a large or unusual global that only `globals()` finds, and for a set that keeps its order as a subclass.
+- **Cost:** 50,000 objects took 4.7 s on a busy machine, and 1.6 s with 0.6.0. Listing small records in place of pickling them twice has since cut the
+  program's processor time from 1.6 s to 0.8 (0.4 with 0.6.0), and the whole from 6.0 s to 2.7 (0.8), on three saturated cores. `type(x)` is still wrong for a large or unusual global that only `globals()` finds, and for a set that keeps its order as a subclass.

@@ -32,6 +32,7 @@ bool holds_values(const Formula& formula) {
   const Index count = dynamic::count_of(formula.expression->extents);
   std::set<dynamic::Expression> stored;  // The nodes that have an array beneath them.
   std::set<dynamic::Expression> held;    // Those that have only the program's values.
+  std::set<dynamic::Expression> whole;   // Those that have such values, and don't repeat them.
   for (const dynamic::Expression& node : dynamic::nodes_of(formula.expression)) {
     const auto has_input_in = [&](const std::set<dynamic::Expression>& nodes, int first = 0) {
       return std::any_of(node->inputs.begin() + first, node->inputs.end(),
@@ -42,6 +43,13 @@ bool holds_values(const Formula& formula) {
     if ((is_choice || node->kind == Kind::kJoin) && has_input_in(held, is_choice ? 1 : 0))
       return true;
     if (node->values.size() > 1 && std::ssize(node->values) >= count) return true;
+    if (node->kind == Kind::kOperation && has_input_in(stored) && has_input_in(whole)) return true;
+    const auto is_as_large = [&](const dynamic::Expression& input) {
+      return whole.contains(input) &&
+             dynamic::count_of(input->extents) >= dynamic::count_of(node->extents);
+    };
+    if (node->values.size() > 1 || std::ranges::any_of(node->inputs, is_as_large))
+      whole.insert(node);
     if (node->kind == Kind::kArray || has_input_in(stored)) {
       stored.insert(node);
     } else if (node->values.size() > 1 || has_input_in(held)) {

@@ -14,6 +14,7 @@ from tarn._array import Array, create, open
 from tarn._errors import Conflict, Error, OutcomeUnknown
 from tarn._lazy import LazyArray
 from tarn._origins import waive_origins
+from tarn._past_reads import move_past_reads
 from tarn._programs import prefix
 from tarn._steps import accept_job, forget_job, step
 
@@ -119,6 +120,7 @@ def create_tag(source: str, tag: str) -> None:
 def rename(old: str, new: str) -> None:
     """Raises Error if there is no array `old`, or there is one `new`."""
     _native.rename(old, new)
+    move_past_reads(old, new)
     waive_origins(old)
 
 

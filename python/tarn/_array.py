@@ -23,7 +23,7 @@ from tarn._errors import Error
 from tarn._fitting import fitted
 from tarn._local_schedulers import wrap_local_schedulers
 from tarn._origins import writing_to
-from tarn._past_reads import changing, note_look, note_own_append
+from tarn._past_reads import changing, note_look, note_own_append, storing_for_dask
 from tarn._selection import Selection
 from tarn._sources import unmasked
 from tarn._stored_times import as_stored
@@ -193,8 +193,9 @@ class Array(Description):
             given = given[0, ...]
         values = np.broadcast_to(given, shape)
         if values.size > 0:
-            with writing_to(self._handle):
-                self._write(selection, given, values)
+            with storing_for_dask() if is_called_for_chunk() else contextlib.nullcontext():
+                with writing_to(self._handle):
+                    self._write(selection, given, values)
 
     def _write(self, selection: Selection, given: NDArray[Any], values: NDArray[Any]) -> None:
         if selection.has_arrays or not selection.is_box:

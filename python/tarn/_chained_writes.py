@@ -31,6 +31,10 @@ def _chained_in(code: CodeType) -> frozenset[int]:
         if last_column:
             chains.setdefault(start, []).append(((last_line, last_column), one))
     ends = {one.offset: later.offset for one, later in zip(instructions, instructions[1:])}
+    # An argument may be given by its name, or be kept with `:=`.
+    kept = {_span_of(one)[0][0] for one in instructions if one.opname == "COPY"}
+    has_names = any(type(one) is tuple and "src" in one for one in code.co_consts)
+    targets = {one for one in targets if one[0] not in kept and not has_names}
     found: set[int] = set()
     for start, chain in chains.items():
         written = sys.maxsize * (start in targets), 0  # Links that end before this are written to.
@@ -52,6 +56,10 @@ def _chained_in(code: CodeType) -> frozenset[int]:
 def _span_of(one: dis.Instruction) -> tuple[tuple[int, int], tuple[int, int]]:
     line, last_line, column, last_column = (place or 0 for place in one.positions or [0] * 4)
     return (line, column), (last_line, last_column)
+
+
+def _first_name(one: dis.Instruction) -> object:
+    return one.argval[0] if isinstance(one.argval, tuple) else one.argval
 
 
 def _names_within(code: CodeType) -> set[str]:
@@ -80,11 +88,14 @@ def _lost_in(code: CodeType, is_script: bool) -> frozenset[int]:
         if not is_own or store.argval in shared or not read.opname.startswith("BINARY_"):
             continue
         others = [one for one in uses[store.argval] if one is not store]
-        starts = {_span_of(one)[0] for one in others if one.offset in chained}
+        # One instruction may load two names, and has the place of the first.
+        written = [
+            one for one in others if one.offset in chained and _first_name(one) == store.argval
+        ]
+        starts = {_span_of(one)[0] for one in written}
         own = [span for span in targets if span[0] in starts]  # As in `x[x < 0] = 0`.
         if starts and all(
-            one.offset in chained or any(a <= _span_of(one)[0] < b for a, b in own)
-            for one in others
+            one in written or any(a <= _span_of(one)[0] < b for a, b in own) for one in others
         ):
             found.update(range(read.offset, store.offset))
     return chained | found

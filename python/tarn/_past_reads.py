@@ -9,11 +9,13 @@ import itertools
 import math
 import weakref
 from collections.abc import Iterator
-from threading import get_ident, local
+from contextvars import ContextVar
+from threading import local
 
 from tarn import _native
 
 next_tick = itertools.count().__next__
+ANY_THREAD = -1
 
 
 class PastRead:
@@ -46,8 +48,9 @@ class History:
     def __init__(self) -> None:
         self.first: PastRead | None = None
         self.held = weakref.WeakSet[PastRead]()
-        # By thread: when it last read and the first read by then, and when it last made a change.
-        self.looks: dict[int, tuple[int, PastRead | None]] = {}
+        self.latest: tuple[float, PastRead | None] = math.inf, None  # A tick, and `first` by then.
+        # By thread: the same for its first read, and when it last made a change.
+        self.looks: dict[int, tuple[float, PastRead | None]] = {}
         self.changes: dict[int, float] = {}
 
     def first_for(self, tick: int) -> PastRead | None:
@@ -55,28 +58,58 @@ class History:
 
     def note(self, read: PastRead, tick: int) -> None:
         self.held.add(read)
-        self.first = first = self.first_for(tick) or read
-        self.looks[get_ident()] = tick, first
-        _thread.refusals.pop(self, None)
+        self.first = self.first_for(tick) or read
+        self.latest = tick, self.first
+        if _thread.refusals.pop(self, None) or not self.looks.get(actor(), (0, None))[1]:
+            self.looks[actor()] = self.latest
 
     def behind_unknown_values(self) -> tuple[float, set[PastRead]]:
-        """When this thread last read, or else any did, and the first reads that still stand."""
-        latest = max(list(self.looks.values()), key=lambda one: one[0], default=(math.inf, None))
-        has_read_again = latest[0] > _thread.refusals.get(self, math.inf)
-        tick, own = latest if has_read_again else self.looks.get(get_ident(), latest)
+        """When this thread first read, or else any last did, and the first reads that still stand."""
+        has_read_again = self.latest[0] > _thread.refusals.get(self, math.inf)
+        tick, own = self.latest if has_read_again else self.looks.get(actor(), self.latest)
         return tick, {one for one in (self.first, own) if one and not one.is_waived}
 
     def has_other_thread_changed(self, since: float) -> bool:
-        return any(at > since for by, at in list(self.changes.items()) if by != get_ident())
+        return any(
+            at > since for by, at in list(self.changes.items()) if by not in (actor(), ANY_THREAD)
+        )
 
 
 class _OfThread(local):
     def __init__(self) -> None:
+        self.number = 1 + next_tick()  # A later thread may have the same ID.
         self.refusals: dict[History, int] = {}  # With their ticks, until it reads again.
 
 
 histories: dict[str, History] = {}
 _thread = _OfThread()
+acting_for = ContextVar("tarn's acting thread", default=0)  # In a task that Dask runs here.
+
+
+@contextlib.contextmanager
+def storing_for_dask() -> Iterator[None]:
+    """Unless it is known who started that, it counts as every thread's own."""
+    token = acting_for.set(acting_for.get() or ANY_THREAD)
+    try:
+        yield
+    finally:
+        acting_for.reset(token)
+
+
+def actor() -> int:
+    return acting_for.get() or _thread.number
+
+
+def was_refused(name: str) -> bool:
+    """Whether this thread has been told of a conflict, and has not read the array since."""
+    return histories.get(name) in _thread.refusals
+
+
+def move_past_reads(old: str, new: str) -> None:
+    if history := histories.pop(old, None):
+        histories[new] = history
+        for one in list(history.held):
+            one.name = new
 
 
 def _history_of(name: str) -> History:
@@ -117,7 +150,7 @@ def forget_refused_reads() -> None:
         history, _ = _thread.refusals.popitem()
         if history.first and history.first.is_refused:
             history.first = None
-        history.looks[get_ident()] = next_tick(), None
+        history.looks[actor()] = next_tick(), None
 
 
 def waive_past_reads(name: str) -> None:
@@ -125,8 +158,9 @@ def waive_past_reads(name: str) -> None:
     if history := histories.get(name):
         for one in list(history.held):
             one.is_waived = True
-        history.first, history.changes[get_ident()] = None, next_tick()
-        if history.looks.keys() <= {get_ident()}:
+        history.first, history.changes[actor()] = None, next_tick()
+        history.looks[actor()] = next_tick(), None
+        if history.looks.keys() <= {actor()}:
             histories.pop(name, None)
 
 
@@ -134,11 +168,11 @@ def waive_past_reads(name: str) -> None:
 def changing(name: str) -> Iterator[None]:
     """The nodes tell the program's writes from others', but not one thread's from another's."""
     changes = histories[name].changes if name in histories else {}
-    changes[get_ident()] = math.inf
+    changes[actor()] = math.inf
     try:
         yield
     finally:
-        changes[get_ident()] = next_tick()
+        changes[actor()] = next_tick()
 
 
 def note_own_append(name: str, before: int, after: int) -> None:

@@ -11,25 +11,31 @@ from tarn._carrying import has_unknown_values, mark, past_reads_in
 from tarn._errors import Conflict
 from tarn._lazy import LazyArray
 from tarn._origins import add_origins, marks_of
-from tarn._past_reads import PastRead, histories, next_tick, note_refusal
+from tarn._past_reads import PastRead, histories, next_tick, note_refusal, was_refused
 
 
-def _reads_behind(values: xr.Variable, name: str) -> tuple[float, set[PastRead]]:
-    """With a tick, after which no other thread may have changed the array."""
+def _reads_behind(
+    values: xr.Variable, name: str, is_read: bool = False
+) -> tuple[float, set[PastRead]]:
+    """With a tick, after which no other thread may have changed the array. After a conflict, a
+    save that `is_read` from the array on the nodes counts as computing the values again.
+    """
     marks = *past_reads_in(values), *marks_of([values._data])  # A formula has only a blame's.
     own = {one for one in marks if isinstance(one, PastRead) and one.name == name}
     since = min((one.tick for one in own), default=math.inf)
     if history := histories.get(name):
         looked, firsts = history.behind_unknown_values()
         is_outdated = any(one.native is None for one in firsts)
-        if is_outdated or has_unknown_values(values, name):
+        if is_outdated or (
+            has_unknown_values(values, name) and not (is_read and was_refused(name))
+        ):
             return min(since, looked), own | firsts
     return since, own
 
 
 def check_past_reads(values: xr.Variable, name: str, reads: _native.ReadSet) -> None:
     """If the values may come from the array, the save depends on that being as it was then."""
-    since, past = _reads_behind(values, name)
+    since, past = _reads_behind(values, name, any(one.name == name for one in reads.origins()))
     if since == math.inf and not past or not _native.exists(name):
         return
     reads.note_array(old := open(name)._handle)

@@ -20,7 +20,7 @@ from typing import Any, TypeVar
 from tarn import _native
 from tarn._errors import Conflict, Error, OutcomeUnknown
 from tarn._origins import Origin
-from tarn._past_reads import PastRead, next_tick, note_reads, note_refusal
+from tarn._past_reads import PastRead, acting_for, actor, next_tick, note_reads, note_refusal
 
 T = TypeVar("T")
 MOST_TRIES = 4  # Only a fault can make one fail that has its arrays locked.
@@ -418,7 +418,7 @@ def as_programs_own() -> contextlib.AbstractContextManager[None]:
 @contextlib.contextmanager
 def as_task() -> Iterator[None]:
     """What a task's own code does with the cluster is as if the program did it."""
-    with _setting(_graph, _computation.get()), as_programs_own():
+    with _setting(_graph, _computation.get()), _setting(acting_for, actor()), as_programs_own():
         yield
 
 

@@ -84,20 +84,20 @@ bool can_share_a_file(const labels::Field& a, const labels::Field& b) {
 std::set<std::string> missing_terms(const std::vector<library::Record>& records,
                                     const std::vector<labels::Field>& fields) {
   std::set<std::string> present;
-  for (const labels::Field& field : fields) present.insert(field.variable.name);
+  for (const library::Record& record : records) present.insert(record.name);
   std::set<std::string> found;
   for (std::size_t k = 0; k < fields.size(); ++k) {
     const std::string& name = records[k].name;
     const std::string tag = records[k].standing.is_tag ? name.substr(name.rfind('@')) : "";
     for (const auto& [key, label] : fields[k].labels) {
       for (const auto& term : labels::references_in(label.variable.attributes, "formula_terms")) {
-        if (fields[k].labels.contains(term) || !present.insert(term).second) continue;
         const std::string beside =
             fmt::format("{}{}{}", name.substr(0, name.rfind('/') + 1), term, tag);
+        if (fields[k].labels.contains(term) || present.contains(beside)) continue;
         const std::optional<library::Record> record = library::find_record(beside);
         if (record && can_share_a_file(fields[k], labels::load(labels::labelled(*record),
                                                                labels::Axes::kOfVariable)))
-          found.insert(beside);
+          found.insert(*present.insert(beside).first);
       }
     }
   }

@@ -231,7 +231,7 @@ def test_the_engines_copy_lasts_if_it_is_edited_or_the_array_is_gone() -> None:
     mine.values[1] = 7
     rival(write, name)
     assert mine[:2, 0].values.tolist() == mine.values[:2, 0].tolist() == [1, 7]
-    rival(CHANGES["replacement"], name)
+    other_program(change, "replacement", name)
     for outdated in mine, orphan, orphan + 1:
         with pytest.raises(tarn.Conflict):
             tarn.save(outdated, name, mode="w")

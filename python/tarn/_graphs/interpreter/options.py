@@ -12,7 +12,7 @@ import dis
 import functools
 import inspect
 import itertools
-import marshal
+import pickle
 import sys
 import types
 from collections.abc import Iterator
@@ -21,6 +21,7 @@ from typing import Any
 from .copying import STATELESS, codes_in, space_of
 
 SCALARS = {type(None), bool, int, float, complex, str}
+OF_NUMPY = {"bool", "bool_", "int32", "int64", "float32", "float64"}
 # Tasks get their settings by other means.
 LEFT_OUT = {*STATELESS, *sys.stdlib_module_names, "numba", "llvmlite"}
 MOST_ENTRIES, MOST_DEPTH, LONGEST_TEXT = 100, 2, 1024
@@ -30,7 +31,24 @@ CODE = {types.FunctionType, types.BuiltinFunctionType, types.ModuleType, propert
 def _is_plain(value: Any) -> bool:
     if type(value) is tuple:
         return len(value) < MOST_ENTRIES and all(map(_is_plain, value))
-    return type(value) in SCALARS and (type(value) is not str or len(value) < LONGEST_TEXT)
+    if (kind := type(value)) in SCALARS:
+        return kind is not str or len(value) < LONGEST_TEXT
+    return kind.__name__ in OF_NUMPY and kind.__module__ == "numpy"
+
+
+def _are_same(a: Any, b: Any) -> bool:
+    return type(a) is type(b) and bool(a == b or (a != a and b != b))
+
+
+def _entry_of(holder: Any, key: str) -> Any:
+    return (holder if type(holder) is dict else space_of(holder)).get(key)
+
+
+def _set(holder: Any, key: str, value: object) -> None:
+    if issubclass(type(holder), type):
+        type.__setattr__(holder, key, value)
+    else:
+        (holder if type(holder) is dict else space_of(holder))[key] = value
 
 
 def _entries_of(value: Any, home: str) -> dict[Any, Any]:
@@ -61,7 +79,7 @@ def _flattened(entries: dict[Any, Any], home: str, depth: int) -> dict[str, Any]
 def of_program(installed: tuple[str, ...]) -> dict[str, bytes]:
     """What may be options, by module."""
     return {
-        name: marshal.dumps(_flattened(space, name, MOST_DEPTH))
+        name: pickle.dumps(_flattened(space, name, MOST_DEPTH))
         for name, module in list(sys.modules.items())
         if name.partition(".")[0] not in LEFT_OUT
         and (space := space_of(module)).get("__name__") == name
@@ -114,14 +132,28 @@ class Options:
 
     def __init__(self) -> None:
         self.wanted: dict[str, bytes] = {}
-        self._applied: list[object] = []
+        self._applied: list[tuple[Any, str, object, object]] = []  # With the default and the value.
+
+    @contextlib.contextmanager
+    def importing(self, module: str) -> Iterator[None]:
+        """A module that the program has is built from the defaults, as it mostly was there."""
+        held = [
+            one for one in self._applied if module in self.wanted and _entry_of(*one[:2]) is one[3]
+        ]
+        for holder, key, default, _ in held:
+            _set(holder, key, default)
+        try:
+            yield
+        finally:
+            for holder, key, _, value in held:
+                _set(holder, key, value)
 
     def apply(self) -> None:
         """To each module once, when no import is under way."""
         due = {name: self.wanted.pop(name) for name in list(self.wanted) if name in sys.modules}
         for name, wanted in due.items():
             module = sys.modules[name]
-            self._apply_to(module, space_of(module), marshal.loads(wanted), name)
+            self._apply_to(module, space_of(module), pickle.loads(wanted), name)
 
     def _apply_to(
         self, holder: Any, own: dict[Any, Any], wanted: dict[str, Any], home: str
@@ -134,13 +166,10 @@ class Options:
         for key in [one for one in wanted if one in own]:
             if type(value := wanted[key]) is dict:
                 self._apply_to(own[key], _entries_of(own[key], home), value, home)
-            elif _is_plain(own[key]) and repr(own[key]) != repr(value):
+            elif _is_plain(own[key]) and not _are_same(own[key], value):
                 if not has_grown and self._is_option(key, own[key], home, is_global, plain):
-                    self._applied.append(value)
-                    if issubclass(type(holder), type):
-                        type.__setattr__(holder, key, value)
-                    else:
-                        (holder if type(holder) is dict else space_of(holder))[key] = value
+                    self._applied.append((holder, key, own[key], value))
+                    _set(holder, key, value)
 
     def _is_option(self, key: str, now: Any, home: str, is_global: bool, plain: set[str]) -> bool:
         package = home.partition(".")[0]
@@ -151,7 +180,13 @@ class Options:
             steps = [one for one in steps if one.opname != "EXTENDED_ARG"]
             made = [one.opname for name, one in _stores_in(steps) if name == key]
             is_literal = made in (["LOAD_CONST"], ["LOAD_SMALL_INT"])
-            is_literal |= made == ["IMPORT_FROM"] and now in self._applied
+            is_literal |= made == ["IMPORT_FROM"] and any(
+                _are_same(now, one[2]) for one in self._applied
+            )
+            if made in (["UNPACK_SEQUENCE"], ["STORE_NAME"]):  # As in `a, b = 0, 1`.
+                is_literal = any(
+                    type(one) is tuple and now in one for one in _code_of(home)[0].co_consts
+                )
         else:
             is_literal = type(now) is int and 0 <= now < 256
             is_literal |= any(now in code.co_consts for code in codes)

@@ -86,7 +86,7 @@ class Imports:
                 is_repeatable = self.may_note_any and first_code.has_only_imported()
                 self.are_all_libraries &= not is_repeatable
             loading = leftovers.loading(f"the import of {name}")
-            with first_code.importing(), chance.importing(module), loading:
+            with first_code.importing(), chance.importing(module), loading, options.importing(name):
                 self._depth += 1
                 try:
                     with graph.settings.importing(
