@@ -60,7 +60,9 @@ class History:
         self.held.add(read)
         self.first = self.first_for(tick) or read
         self.latest = tick, self.first
-        if _thread.refusals.pop(self, None) or not self.looks.get(actor(), (0, None))[1]:
+        # A thread may have been handed the values of any read before its own.
+        own = self.looks.setdefault(actor(), (self.first.tick, self.first))
+        if _thread.refusals.pop(self, None) or not own[1]:
             self.looks[actor()] = self.latest
 
     def behind_unknown_values(self) -> tuple[float, set[PastRead]]:

@@ -48,11 +48,12 @@ WAYS: dict[str, Callable[[Any], Any]] = {
 }
 
 
+@pytest.mark.parametrize("by", [rival, other_program])
 @pytest.mark.parametrize("opened", [tarn.open_dataarray, as_file])
 @pytest.mark.parametrize("way", WAYS)
-def test_a_replacement_drops_no_write(way: str, opened: Any) -> None:
+def test_a_replacement_drops_no_write(way: str, opened: Any, by: Any) -> None:
     result = WAYS[way](opened(name := stored()))
-    other_program(write, name)
+    by(write, name)
     assert opened(name).values[0, 0] == 9  # A later look excuses nothing.
     for _ in range(2):
         with pytest.raises(tarn.Conflict):

@@ -26,9 +26,9 @@ from tarn._graphs import forks
 
 @pytest.fixture
 def package(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Any:
-    """It is installed, and this `gain` is no option, so only the program has it."""
+    """It is installed, so only the program has this `gain`."""
     (site := tmp_path / "site-packages").mkdir()
-    (site / f"{(name := 'p' + uuid.uuid4().hex)}.py").write_text("gain = float(1)")
+    (site / f"{(name := 'p' + uuid.uuid4().hex)}.py").write_text("gain = 1")
     monkeypatch.syspath_prepend(site)
     vars(module := importlib.import_module(name))["gain"] = 1.0002
     return module

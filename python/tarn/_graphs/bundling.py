@@ -152,4 +152,4 @@ def pickled(
         bytes(pickling.pack(array, bytearray, _PartCopier(sending))) if part in used else b""
         for part, array in shared.parts.values()
     ]
-    return work, [sending.packed(is_plain=not arrays), *parts]
+    return work, [sending.packed(), *parts]

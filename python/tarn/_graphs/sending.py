@@ -23,7 +23,7 @@ import numpy as np
 from tarn._array import Array
 from tarn._graphs import compiling
 from tarn._graphs.generators import Originals
-from tarn._graphs.interpreter import copying, options, pickling, remaking, world
+from tarn._graphs.interpreter import copying, pickling, remaking, world
 from tarn._graphs.interpreter.copying import ATOMS, Copier, Recipe, may_keep_state, space_of
 from tarn._graphs.own_code import OwnCode
 from tarn._lazy import LazyArray
@@ -313,9 +313,8 @@ class Sending:
             steps.append(Recipe(world.fill, space.live, home, present, list(absent.values())))
         return steps + [step for _, step in sorted(later, key=operator.itemgetter(0))]
 
-    def packed(self, is_plain: bool) -> bytes:
+    def packed(self) -> bytes:
         copier = _WorldCopier(self)
         copier.owners = self.members
-        wanted = {} if is_plain else options.of_program(self.own.installed)
-        contents = self._steps(), self.objects, copier.generators, wanted
+        contents = self._steps(), self.objects, copier.generators
         return bytes(pickling.pack(contents, bytearray, copier))

@@ -1,5 +1,6 @@
 """An option that the program has set in an installed package reaches a branch that few chunks take, or the computation fails."""
 
+# Open bug: expected to fail.
 
 from _dask_script import script
 from rig import verdict

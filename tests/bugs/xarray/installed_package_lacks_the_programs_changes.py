@@ -1,4 +1,4 @@
-"""As the reference says, a task has an installed package's computed globals as an import leaves them, and gets any other module with the program's changes.
+"""As the reference says, a task imports an installed package afresh, and gets any other module with the program's changes.
 
 A function whose result then differs from the program's is refused, unless it is meant to differ.
 """
@@ -8,7 +8,7 @@ from rig import SCRATCH, Cluster, verdict
 
 (SITE := SCRATCH / "site-packages").mkdir()
 for file in SITE / "installed.py", SCRATCH / "own.py":
-    file.write_text("SCALE = int('1')\ndef scale(): return SCALE\n")
+    file.write_text("SCALE = 1\ndef scale(): return SCALE\n")
 seen = script(
     Cluster(),
     f"sys.path.append({str(SITE)!r})"

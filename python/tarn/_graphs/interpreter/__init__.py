@@ -7,4 +7,4 @@ nothing of Tarn's but each other, by relative names.
 NAME, NAME_ON_NODES = "tarn._graphs.interpreter", "_tarn_interpreter"
 # Each comes after those that it imports.
 FILES = """packages libraries remaking copying pickling world constants channel confinement chance evidence leftovers
-    first_code modules options bundles warming serving""".split()
+    first_code modules bundles warming serving""".split()

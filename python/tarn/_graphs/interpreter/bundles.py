@@ -20,7 +20,6 @@ from .channel import worker
 from .evidence import Evidence, Plan
 from .first_code import first_code
 from .leftovers import leftovers
-from .options import options
 from .packages import kernels, packages
 from .pickling import load, unpack
 
@@ -69,9 +68,7 @@ def load_world() -> bool:
     memory = memoryview(bytearray(worker.take(-1 - world.PART)))
     chance.seed("world")
     with _unpickling(True):
-        *contents, options.wanted = unpack(memory)
-        world.here.arrive(contents)
-    options.apply()
+        world.here.arrive(unpack(memory))
     world.here.check()
     return True
 

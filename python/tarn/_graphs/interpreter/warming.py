@@ -20,7 +20,6 @@ from .chance import chance
 from .confinement import WORKERS_FOLDER
 from .first_code import first_code, is_a_librarys
 from .leftovers import leftovers
-from .options import options
 
 # A function's address and type, and its constants with the call that compiles it.
 Compiled = tuple[int, str, bytes]
@@ -86,7 +85,7 @@ class Imports:
                 is_repeatable = self.may_note_any and first_code.has_only_imported()
                 self.are_all_libraries &= not is_repeatable
             loading = leftovers.loading(f"the import of {name}")
-            with first_code.importing(), chance.importing(module), loading, options.importing(name):
+            with first_code.importing(), chance.importing(module), loading:
                 self._depth += 1
                 try:
                     with graph.settings.importing(
@@ -96,8 +95,6 @@ class Imports:
                 finally:
                     self._depth -= 1
                 suit_to_confinement(module)
-            if not self._depth:
-                options.apply()
             if is_repeatable:
                 self.noted.append(name)
                 self._usual = self._surroundings()
