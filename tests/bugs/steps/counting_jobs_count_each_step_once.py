@@ -111,11 +111,12 @@ class Job:
     def holds(self, days: int) -> bool:
         values, counts = self.values(), [1] * days + [0] * (31 - days)
         results = {f"day-{day}" for day in range(self.first, days) if "renames" in self.habits}
+        left_out = {f"day-{day}" for day in range(self.first)}  # Their results may be here or not.
         return (
             values.get("total") == [*counts, 0]
             and values.get("late") == [0, 0, *counts[2:], HISTORY]
             and values.get("rain", [0])[0] >= 0
-            and results == {name for name in values if name.startswith("day-")}
+            and results == {name for name in values if name.startswith("day-")} - left_out
         )
 
     def start(self, days: int, *habits: str):
