@@ -20,6 +20,8 @@ Its overwrite is the very call of a reset. Only the order within one process tel
 Beside another array that is kept, these are missed too: one that only one step has written, or only 0.6.0's steps, and one that steps add to before they read it. So is an array that the program read first,
 and a reset by a plain `for` in a step, as a step reports only the blocks that one write has covered. (`steps/job_is_skipped_after_a_reset_by_rows`)
 
+So is a reset in a `step_async` that is still being saved. A skipped step was made to wait for that, and `OverlappedSteps.AreCoveredByTheWaitOfOneThatIsSkipped` hung, as a skip must return at once.
+
 At first a step had to overwrite every block for its array to count as scratch. A tester's Jacobi sweep, which leaves the edge, was then refused. (`steps/job_that_zeroes_its_scratch_array_cannot_resume`)
 
 ## A job that is run again for other arrays

@@ -29,7 +29,6 @@ struct Begun {
 thread_local loops::OpenStep* current_step = nullptr;
 thread_local const Begun* current_begun = nullptr;
 thread_local bool has_stepping_thread_ended = false;
-thread_local bool may_be_saving_unnamed = false;
 
 struct ThreadState {
   std::weak_ptr<loops::Chain> chain;  // That the next step may join. Its saves keep it alive.
@@ -101,11 +100,7 @@ void call(const std::function<void()>& closure, loops::Program& program, loops::
 Begun run_closure(loops::Program& program, const StepOptions& options, bool overlapped,
                   const std::function<void()>& closure, const loops::Reach& reach = {}) {
   std::optional<catalog::NamedStep> named;
-  if (!options.name.empty() && !(named = begin_named(program, options.name))) {
-    if (!std::exchange(may_be_saving_unnamed, false)) return {};
-    finish_saves();  // That step may have reset what this one wrote.
-    if (!(named = begin_named(program, options.name))) return {};
-  }
+  if (!options.name.empty() && !(named = begin_named(program, options.name))) return {};
   const loops::Slot first_slot = program.arrays.slots();
 
   Begun begun =
@@ -338,7 +333,6 @@ Saving step_async(const StepOptions& options, const std::function<void()>& closu
   library::Begun ran = library::VariableWatch::over(
       [&] { return library::run_closure(program, options, true, closure); });
   if (!ran.chain) return library::skipped_save();
-  library::may_be_saving_unnamed |= options.name.empty();
   const bool may_grow = options.locked.empty() && !ran.had_temporaries &&
                         ran.step->number + 1 < library::kLongestChain;
   if (!library::has_stepping_thread_ended)

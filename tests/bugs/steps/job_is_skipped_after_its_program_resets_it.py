@@ -20,7 +20,6 @@ int main(int, char** words) try {
   if (habit == "loop") clear(u);
   if (habit == "step") tarn::step([&] { clear(v), clear(u); });
   if (habit == "put") u.put(std::vector<long>(50));
-  if (habit == "async") tarn::step_async([&] { clear(u); });
   if (habit == "puts") for (int k = 0; k < 50; k += 10) u.put({{k}, {10}}, std::vector<long>(10));
   if (habit == "elements") for (int k = 0; k < 50; ++k) u(k) = 0;
   if (habit == "advised") tarn::step(tarn::named(job + "/start"), [&] { clear(u); });
@@ -63,7 +62,7 @@ def check(words: list[object], must_refuse: bool, policy: str) -> None:
         verdict(False, f"{words[-2:]}: two days gave {first}, and four {second}")
 
 
-RESETS = "loop", "step", "async", "put", "puts", "elements"
+RESETS = "loop", "step", "put", "puts", "elements"
 for policy in "workers", "program":
     for habit in *RESETS, "advised", "scratch", "accepted", "edge", "rewrites", "clips", "daily":
         check([built, f"{policy}-{habit}", habit], habit in RESETS, policy)
