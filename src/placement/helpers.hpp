@@ -1,12 +1,9 @@
-// Finds workers to take over the end of others' sweeps of the disk.
+// Finds idle workers to take over the end of others' sweeps of the disk.
 //
-// A late worker's *neighbours*, whose disks have its blocks too, come first. Any other helper must
-// be sent the blocks by one of those, and helps only once it is idle. Each takes a few ranges at a
-// time, so a wrong estimate costs little, and the next report corrects it. It touches no clock or
-// socket.
+// Only a worker that has ended its own sweep helps, and it takes a few ranges at a time from
+// whoever has longest to go. So a wrong estimate costs little, and the next report corrects it. It
+// touches no clock or socket.
 #pragma once
-
-#include <set>
 
 #include "base/scheduler.hpp"
 #include "placement/load_report.hpp"
@@ -16,11 +13,8 @@ namespace tarn::placement {
 // For one loop, or all of a convoy's.
 class Helpers {
  public:
-  using Neighbours = std::set<std::pair<NodeId, NodeId>>;  // Each follows a home.
-
   // If it is `eager`, as for tests, it hands over even what would soon be done.
-  explicit Helpers(bool eager, Neighbours neighbours = {})
-      : is_eager_(eager), neighbours_(std::move(neighbours)) {}
+  explicit Helpers(bool eager) : is_eager_(eager) {}
 
   // The report was `asked` for at that age of the launch.
   std::vector<Help> assign(const LoadReport& report, Duration asked, Duration age);
@@ -35,7 +29,6 @@ class Helpers {
   bool may(NodeId node, bool give, Duration asked) const;
 
   const bool is_eager_;
-  const Neighbours neighbours_;
   std::map<NodeId, Role> roles_;
 };
 

@@ -62,15 +62,14 @@ struct WorkerLoad {
   Demands longest_queues;
   TimedWork run;  // Records.
   // These are for all of a convoy's loops.
-  bool may_help = false;   // Its main sweep has ended, and it has no other worker's ranges.
-  bool is_taking = false;  // Records of ranges that it has been handed are still to come.
+  bool may_help = false;  // Its main sweep has ended, and it has no other worker's ranges.
   // A range with very many records counts as several, and is given in parts.
   std::uint32_t ranges_ahead = 0;  // Of blocks that its sweep has not begun, and others can read.
   float range_ns = 0;              // In this sweep so far.
   TARN_FIELDS(node, threads, is_busy, is_scouting, is_paced, awaits_sweep, delivered, held_ns,
               iterations_left, iteration_ns, iteration_cpu_ns, iteration_bytes, opening_ns, records,
-              record_ns, part_bytes, ns_per_byte, longest_queues, run, may_help, is_taking,
-              ranges_ahead, range_ns)
+              record_ns, part_bytes, ns_per_byte, longest_queues, run, may_help, ranges_ahead,
+              range_ns)
 };
 
 struct LoadReport {

@@ -30,6 +30,8 @@ constexpr float kTellingSamples = 3.5;
 constexpr float kThinSample = 8;  // One iteration in so many, or fewer.
 constexpr double kTellingDeviations = 4;
 
+// A shorter loop would lose more by extra reads of the disk than it can by waiting.
+constexpr double kLeastAgeToGoRoundNs = 400e6;
 // A straggler's trickle of records must not keep all other disks busy for as long as it lasts.
 constexpr std::uint8_t kMostPasses = 3;
 
@@ -105,11 +107,11 @@ std::optional<Plan> Planner::answer(const LoadReport& load_report, double taken_
             .sweep = static_cast<std::uint32_t>(decisions_.sweeps)};
   plan.has_iterations = std::ranges::any_of(load_report.workers, &WorkerLoad::records);
   const Loads loads = loads_in(load_report);
-  // A second pass would be in vain while records for any block are yet to be scouted.
-  const bool is_starting =
-      any(&WorkerLoad::is_scouting) || std::ranges::any_of(loads, &WorkerLoad::iterations_left);
-  plan.passes = is_starting ? 1 : kMostPasses;
-  if (loop_.policy.kind == Policy::Kind::kRandom) plan.passes = random_() % (kMostPasses + 1);
+  age_ns_ += taken_ns;
+  passes_ = is_quiet ? 0 : std::max(passes_, passes_for(loads));
+  plan.passes = loop_.policy.kind != Policy::Kind::kRandom ? passes_
+                : random_() % 4 == 0                       ? kMostPasses
+                                                           : 0;
   if (!load_report.forecast.empty()) {
     // Workers that begin to scout later add to the picture.
     LoadReport all{.forecast = std::move(forecast_)};
@@ -127,6 +129,28 @@ std::optional<Plan> Planner::answer(const LoadReport& load_report, double taken_
   for (const WorkerLoad& load : loads)
     plan.left_ns = std::max(plan.left_ns, static_cast<std::int64_t>(ns_left(load)));
   return plan;
+}
+
+// A second pass would be in vain while most of its records, or some for any block, are yet to come.
+std::uint8_t Planner::passes_for(const Loads& loads) const {
+  const auto are_most = [&](auto is) {
+    return 2 * std::ranges::count_if(loads, is) >= ssize(loads);
+  };
+  const auto is_starting = [](const WorkerLoad& load) {
+    return load.is_scouting || load.iterations_left > 0;
+  };
+  if (age_ns_ < kLeastAgeToGoRoundNs || std::ranges::none_of(loads, &WorkerLoad::is_busy)) return 0;
+  if (are_most(&WorkerLoad::may_help) && std::ranges::none_of(loads, is_starting))
+    return kMostPasses;
+  // One slow recipient keeps all its senders busy, so their having scouted must be enough.
+  const bool have_nearly_all_started =
+      8 * std::ranges::count_if(loads, is_starting) <= ssize(loads);
+  return have_nearly_all_started || are_most(std::not_fn(&WorkerLoad::is_busy)) ? 1 : 0;
+}
+
+void Planner::put_off_sweep(Plan& plan) {
+  plan.sweep = static_cast<std::uint32_t>(--decisions_.sweeps);
+  plan.passes = passes_ = kMostPasses;
 }
 
 std::optional<std::size_t> Planner::position_of(NodeId node) const {

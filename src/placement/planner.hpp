@@ -46,6 +46,8 @@ class Planner {
 
   // Nothing once every iteration has ended. `taken_ns` is how long the load report took to gather.
   std::optional<Plan> answer(const LoadReport& load_report, double taken_ns);
+  // Takes back the leave to sweep that the last plan gave, as others of its convoy aren't ready.
+  void put_off_sweep(Plan& plan);
 
   const Decisions& decisions() const { return decisions_; }
 
@@ -67,6 +69,7 @@ class Planner {
   void add_routes(Plan& plan, const Loads& loads);
   std::vector<Transfer> moves(const Loads& loads);
   std::vector<Transfer> loans(const Loads& loads);
+  std::uint8_t passes_for(const Loads& loads) const;
   double budget_ns(const Loads& loads) const;
 
   BalancedLoop loop_;
@@ -77,6 +80,8 @@ class Planner {
   std::map<NodeId, double> routed_;  // Each owner's part of it, when the routes were chosen.
   std::optional<std::uint64_t> delivered_ = 0;  // By all workers, as of the last load report.
   double overhead_ns_ = 0;                      // Of a wave.
+  double age_ns_ = 0;
+  std::uint8_t passes_ = 0;  // The most that it has allowed since all were last quiet.
 };
 
 }  // namespace tarn::placement

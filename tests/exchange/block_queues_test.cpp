@@ -186,16 +186,6 @@ TEST_F(Queues, EndAPacedSweepBeforeTheyBeginAnother) {
   EXPECT_THAT(take(), ElementsAre(20));
 }
 
-TEST_F(Queues, CountAShortSweepAsAPartOfAPass) {
-  queues.pace(1, 6);
-  for (const std::size_t passes : {0, 1, 1, 2}) {
-    add_for({100, 200, 300});
-    queues.sweep_again();
-    EXPECT_EQ(take().size(), 3);
-    EXPECT_EQ(queues.progress().passes, passes);
-  }
-}
-
 TEST_F(Queues, GiveARangeWithItsCopiesAndItsLateRecords) {
   queues.pace(1);
   add_one_each(0, 160);
@@ -204,7 +194,7 @@ TEST_F(Queues, GiveARangeWithItsCopiesAndItsLateRecords) {
   queues.add(*Batch::parse(write_batch(all_in(sorter, kBlocks), Access::kOnCopy)), kBlocks, false);
   queues.allow_sweeps(1);
   EXPECT_THAT(take(2), ElementsAre(0, 1));
-  EXPECT_EQ(std::bit_width(queues.outlook().ranges_ahead), 10);  // Each has 16 blocks.
+  EXPECT_EQ(std::bit_width(queues.progress().ranges_ahead), 10);  // Each has 16 blocks.
   EXPECT_EQ(queues.give(1, 9).at(0).sheet.count, 16);
   EXPECT_EQ(queues.give(1, 9).at(0).sheet.count, 1);
   add_for({150});
@@ -219,7 +209,7 @@ TEST_F(Queues, GiveAHotRangeInPortions) {
   for (Word serial = 0; !sorter.is_full(); ++serial) add(sorter, 900, serial);
   give(sorter);
   queues.allow_sweeps(1);
-  EXPECT_EQ(queues.outlook().portions, 10 + 24);
+  EXPECT_EQ(queues.progress().portions, 10 + 24);
   std::size_t given = 0;
   for (const BlockQueues::Given& some : queues.give(1, 900 / 16)) given += some.sheet.count;
   EXPECT_THAT(given, ::testing::AllOf(::testing::Gt(10'000), ::testing::Lt(30'000)));

@@ -60,7 +60,7 @@ class World {
     bool rests = false;
     std::uint32_t wave = 0;
     bool has_reported = false;
-    std::uint8_t passes = 1;
+    std::uint8_t passes = 0;
     std::map<std::uint32_t, std::uint32_t> helpers;  // By range.
     std::vector<BlockQueues::Given> to_pass;
   };
@@ -117,6 +117,7 @@ class World {
       for (const Word iteration : taken[slice->key.block])
         if (++reads_done_.at(iteration) < reads_) send_on(node, iteration);
     } else if (!queues.empty() && queues.progress().passes < worker.passes) {
+      worker.passes = 0;
       worker.rests = false;
       queues.sweep_again();
       ++own_sweeps;
@@ -132,7 +133,7 @@ class World {
       worker.passes = plan_.passes;
       if (queues.allow_sweeps(plan_.sweep, plan_.has_iterations)) worker.rests = false;
       for (const placement::Help& help : plan_.helps) {
-        const std::uint64_t ahead = queues.outlook().ranges_ahead;
+        const std::uint64_t ahead = queues.progress().ranges_ahead;
         if (number(help.from) != node || ahead == 0) continue;
         const std::uint32_t range = std::bit_width(ahead) - 1;
         worker.helpers[range] = number(help.to);
@@ -150,7 +151,7 @@ class World {
            .delivered = worker.delivered,
            .records = static_cast<std::int64_t>(queues.iterations()),
            .may_help = progress.has_swept && !progress.is_sweeping,
-           .ranges_ahead = queues.outlook().portions});
+           .ranges_ahead = progress.portions});
     }
   }
 
@@ -158,6 +159,7 @@ class World {
     const placement::LoadReport report = std::exchange(report_, {});
     std::optional<placement::Plan> plan = planner_->answer(report, 1e8);
     if (!plan) return false;
+    if (plan->sweep > plan_.sweep && random_() % 4 == 0) planner_->put_off_sweep(*plan);
     plan->helps = helpers_.assign(report, {}, {});
     plan_ = std::move(*plan);
     return true;
@@ -171,8 +173,7 @@ class World {
   std::vector<Parcel> parcels_;
   placement::Holders holders_;
   std::optional<placement::Planner> planner_;
-  placement::Helpers helpers_{
-      true, {{NodeId{0}, NodeId{1}}, {NodeId{1}, NodeId{2}}, {NodeId{2}, NodeId{0}}}};
+  placement::Helpers helpers_{true};
   placement::Plan plan_;
   placement::LoadReport report_;
 };

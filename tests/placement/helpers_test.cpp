@@ -58,35 +58,5 @@ TEST(Helpers, NoWorkerBothGivesAndTakesAndNoSlowOneTakes) {
   EXPECT_EQ(count_helps(later, &Help::to, 3), 0U);
 }
 
-// Node 0 is slow, and nodes 1 and 2 have its blocks.
-class Neighbours : public ::testing::Test {
- protected:
-  void SetUp() override { report.workers[0].run.ns *= 3; }
-
-  Helpers helpers{false, {{NodeId{0}, NodeId{1}}, {NodeId{0}, NodeId{2}}}};
-  LoadReport report = report_of_sweeps({40, 2, 2, 2, 2});
-};
-
-TEST_F(Neighbours, HelpASlowWorkerBeforeTheyAreIdle) {
-  const std::vector<Help> helps = helpers.assign(report, 1s, 1s);
-  EXPECT_EQ(helps.size(), 12U);
-  EXPECT_EQ(count_helps(helps, &Help::to, 1), 6U);
-  EXPECT_EQ(count_helps(helps, &Help::to, 2), 6U);
-  report.workers[1].is_taking = true;
-  EXPECT_EQ(count_helps(helpers.assign(report, 2s, 2s), &Help::to, 1), 0U);
-}
-
-TEST_F(Neighbours, ThatAreBusyLeaveAWorkerThatIsNotSlowOrNotFarBehind) {
-  report.workers[0].ranges_ahead = 6;
-  EXPECT_TRUE(helpers.assign(report, 1s, 1s).empty());
-  EXPECT_TRUE(helpers.assign(report_of_sweeps({40, 2, 2, 2, 2}), 1s, 1s).empty());
-}
-
-TEST_F(Neighbours, TakeNothingUntilTheyHaveShownTheirSpeed) {
-  report.workers[1].run = {};
-  report.workers[2].run.ns *= 2;
-  EXPECT_TRUE(helpers.assign(report, 1s, 1s).empty());
-}
-
 }  // namespace
 }  // namespace tarn::placement

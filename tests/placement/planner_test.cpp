@@ -81,12 +81,37 @@ TEST_F(Planning, ASweepOfTheDisksWaitsUntilNoMoreRecordsCanCome) {
   EXPECT_EQ(plan().sweep, 1);
 }
 
-TEST_F(Planning, WorkersMakeOnlyOnePassWhileAnyScouts) {
+TEST_F(Planning, WorkersGoRoundOnlyWhileMostWouldWaitForAFew) {
+  const auto passes_after = [&](double ns) { return planner->answer(load_report, ns)->passes; };
   start(4);
+  const auto rest = [&](std::uint32_t node) {
+    load_report.workers[node] = {.node = NodeId{node}, .is_paced = true, .awaits_sweep = true};
+  };
+  rest(0), rest(1);
   load_report.workers[3].is_scouting = true;
+  EXPECT_EQ(passes_after(1e6), 0) << "the loop is still short";
+  load_report.workers[1].is_busy = true;
+  EXPECT_EQ(passes_after(1e9), 0) << "most are busy";
+  rest(1);
+  EXPECT_EQ(passes_after(0), 1) << "a second pass would miss the scout's records too";
+  for (WorkerLoad& load : load_report.workers) load.is_busy = true, load.is_scouting = false;
+  EXPECT_EQ(passes_after(0), 1) << "most are in their first sweep";
+  load_report.workers[0].may_help = load_report.workers[1].may_help = true;
+  EXPECT_GT(passes_after(0), 1);
+  rest(0), rest(1), rest(2), rest(3);
+  Plan leave = plan();
+  EXPECT_EQ(std::pair(leave.sweep, leave.passes), std::pair(1U, std::uint8_t{0}));
+  planner->put_off_sweep(leave);
+  EXPECT_EQ(leave.sweep, 0);
+  EXPECT_EQ(plan().sweep, 1);
+}
+
+TEST_F(Planning, SendersThatOnlyAwaitASlowRecipientBeginTheirFirstSweep) {
+  start(16);
+  for (int node = 0; node < 3; ++node) load_report.workers[node].is_scouting = true;
+  EXPECT_EQ(planner->answer(load_report, 1e9)->passes, 0);
+  load_report.workers[2].is_scouting = false;
   EXPECT_EQ(plan().passes, 1);
-  load_report.workers[3].is_scouting = false;
-  EXPECT_GT(plan().passes, 1);
 }
 
 TEST_F(Planning, AStragglersLateAnswersDoNotSpaceOutThePlans) {

@@ -1,13 +1,12 @@
 #include "caller/loops/rounds.hpp"
 
-#include <atomic>
-#include <mutex>
 #include <thread>
 
 #include "base/exact/own_arithmetic.hpp"
 #include "base/os/signals.hpp"
 #include "caller/loops/homes.hpp"
 #include "caller/loops/interruption.hpp"
+#include "caller/loops/sweep_gate.hpp"
 #include "placement/helpers.hpp"
 #include "worker/failed_check.hpp"
 #include "worker/relay.hpp"
@@ -83,21 +82,18 @@ void forget_stale_copies(WorkerGroup& workers, const worker::StartLaunch& messag
     if (message.written.contains(spec.id)) placement::forget(workers.holders(), spec.slot);
 }
 
-placement::Helpers helpers_for(WorkerGroup& workers, const worker::StartLaunch& message) {
-  placement::Helpers::Neighbours neighbours;
-  const std::vector<NodeId>& homes = workers.homes().main;
-  for (std::size_t group = 0; group < std::min(homes.size(), workers.map().groups.size()); ++group)
-    for (const NodeId replica : workers.map().groups[group])
-      if (replica != homes[group]) neighbours.emplace(homes[group], replica);
-  return placement::Helpers(message.policy.kind == placement::Policy::Kind::kRandom,
-                            std::move(neighbours));
+// A member that waits for the others still asks after its workers, as they may run its iterations.
+constexpr Duration kLongestAtGate = std::chrono::milliseconds(250);
+
+placement::Helpers helpers_for(const worker::StartLaunch& message) {
+  return placement::Helpers(message.policy.kind == placement::Policy::Kind::kRandom);
 }
 
 // What its members' threads share.
 struct SharedRounds {
+  SweepGate gate;
   placement::Helpers helpers;
   std::mutex planning;  // Their planners know one another's copies.
-  std::atomic<bool> has_failed = false;
 };
 
 class Rounds {
@@ -137,8 +133,12 @@ class Rounds {
       if (auto ended =
               look_for_fresh_start(workers_, message_, outcome, round.spent - workers_.stake()))
         return std::move(*ended);
+      if (convoy_ != nullptr && plan_->sweep > sweeps_ &&
+          !convoy_->gate.await_others(message_.turn.member, plan_->sweep, kLongestAtGate))
+        planner_->put_off_sweep(*plan_);
+      sweeps_ = plan_->sweep;
       if (program_.lots.is_off()) plan_->passes = 0;
-      if (convoy_ != nullptr && (outcome.failure || convoy_->has_failed)) {
+      if (convoy_ != nullptr && (outcome.failure || convoy_->gate.has_failed())) {
         outcome.is_cut_short = true;
         return outcome;
       }
@@ -201,7 +201,8 @@ class Rounds {
   Program& program_ = workers_.program();
   worker::StartLaunch message_;
   SharedRounds* const convoy_;  // Null unless it is in a convoy.
-  placement::Helpers helpers_ = helpers_for(workers_, message_);
+  placement::Helpers helpers_ = helpers_for(message_);
+  std::uint32_t sweeps_ = 0;
   std::vector<history::Part> parts_;  // Of the last round that all answered.
   const Time began_ = program_.connection->loop().now();
   std::optional<placement::Planner> planner_;  // Unless it is a single call.
@@ -217,12 +218,12 @@ Outcome run_rounds(WorkerGroup& workers, worker::StartLaunch message) {
 
 std::vector<Outcome> run_rounds(WorkerGroup& workers, std::vector<worker::StartLaunch> messages) {
   forget_stale_copies(workers, messages.front());
-  SharedRounds convoy{helpers_for(workers, messages.front())};
+  SharedRounds convoy{SweepGate(messages.size()), helpers_for(messages.front())};
   std::vector<Outcome> outcomes(messages.size());
   const auto run = [&](std::size_t k) {
     const exact::OwnArithmetic own_arithmetic;
     outcomes[k] = Rounds(workers, std::move(messages[k]), &convoy).run();
-    if (!outcomes[k].status.ok() || outcomes[k].failure) convoy.has_failed = true;
+    convoy.gate.leave(k, !outcomes[k].status.ok() || outcomes[k].failure);
   };
   std::vector<std::jthread> threads;
   try {
@@ -230,7 +231,7 @@ std::vector<Outcome> run_rounds(WorkerGroup& workers, std::vector<worker::StartL
     for (std::size_t k = 1; k < messages.size(); ++k) threads.emplace_back(run, k);
   } catch (const std::system_error& error) {
     outcomes.back().failure = {.cause = error.what()};
-    convoy.has_failed = true;
+    convoy.gate.leave(messages.size() - 1, true);
   }
   run(0);
   threads.clear();

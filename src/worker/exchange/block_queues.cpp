@@ -61,10 +61,9 @@ Status BlockQueues::make_room() {
   return status;
 }
 
-void BlockQueues::pace(std::size_t window_blocks, std::size_t pass_blocks) {
+void BlockQueues::pace(std::size_t window_blocks) {
   const std::lock_guard lock(mutex_);
   window_blocks_ = window_blocks;
-  pass_blocks_ = std::max(pass_blocks_, pass_blocks);
   if (!is_paced_.exchange(true)) window_.clear();
 }
 
@@ -97,29 +96,25 @@ std::size_t BlockQueues::portion() const { return most_iterations_ / kLeastPorti
 
 BlockQueues::Progress BlockQueues::progress() const {
   const std::lock_guard lock(mutex_);
-  return {has_swept_, is_sweeping(), blocks_since_leave_ / pass_blocks_};
-}
-
-BlockQueues::Outlook BlockQueues::outlook() const {
-  const std::lock_guard lock(mutex_);
-  Outlook outlook{given_slot_};
-  if (!is_sweeping()) return outlook;
+  Progress progress{most_blocks_ > 0, is_sweeping(),
+                    blocks_since_leave_ / std::max<std::size_t>(most_blocks_, 1), given_slot_};
+  if (!progress.is_sweeping) return progress;
   std::array<std::size_t, kMostRanges> records{};
   for (const auto& entry : piles_.all()) {
     const auto& [key, pile] = entry;
     if (key.writes || (first_of(entry) <= unopened_ && key != unfinished_)) continue;
-    if (outlook.slot == detail::kNoSlot) outlook.slot = key.slot;
-    if (!may_be_given(key, outlook.slot)) continue;
-    outlook.ranges_ahead |= std::uint64_t{1} << pile.range();
+    if (progress.slot == detail::kNoSlot) progress.slot = key.slot;
+    if (!may_be_given(key, progress.slot)) continue;
+    progress.ranges_ahead |= std::uint64_t{1} << pile.range();
     records[pile.range()] += pile.count;
   }
-  for (const std::size_t count : records) outlook.portions += (count + portion() - 1) / portion();
+  for (const std::size_t count : records) progress.portions += (count + portion() - 1) / portion();
   const double done = std::max({1.0, static_cast<double>(std::popcount(opened_ranges_)),
                                 static_cast<double>(records_) / static_cast<double>(portion()),
-                                outlook.portions / kMostTimeAhead});
-  outlook.per_portion =
+                                progress.portions / kMostTimeAhead});
+  progress.per_portion =
       std::chrono::duration_cast<Duration>((std::chrono::steady_clock::now() - began_) / done);
-  return outlook;
+  return progress;
 }
 
 std::vector<BlockQueues::Given> BlockQueues::give(detail::Slot slot, std::uint32_t range) {
@@ -179,8 +174,7 @@ Result<std::optional<Slice>> BlockQueues::take(std::size_t most) {
       block.type = {};
       if (block > window_.back()) {
         window_.push_back(block);
-        if (is_paced_) ++blocks_since_leave_, pass_blocks_ = std::max(pass_blocks_, ++blocks_);
-        has_swept_ |= is_paced_;
+        if (is_paced_) ++blocks_since_leave_, most_blocks_ = std::max(most_blocks_, ++blocks_);
       }
       while (window_.size() > window_blocks_) window_.pop_front();
       holds_writes_ |= !block.writes;

@@ -39,8 +39,7 @@ class BlockQueues {
   bool add(const Batch& batch, std::uint64_t block_count, bool is_own);
   Status make_room();
 
-  // A pass has `pass_blocks`, or as many as its longest sweep.
-  void pace(std::size_t window_blocks, std::size_t pass_blocks = 1);
+  void pace(std::size_t window_blocks);
   bool is_paced() const { return is_paced_; }
   // Returns whether that lets any records be taken. While any worker has iterations, writes wait: a
   // reduction's chunks would otherwise all stay open for those iterations' values.
@@ -57,18 +56,14 @@ class BlockQueues {
   struct Progress {
     bool has_swept = false;
     bool is_sweeping = false;
-    std::size_t passes = 0;  // Since it last had leave.
-  };
-  Progress progress() const;  // Of paced sweeps.
-
-  struct Outlook {
+    std::size_t passes = 0;  // The blocks swept since it last had leave, over its longest sweep's.
     detail::Slot slot = detail::kNoSlot;
     std::uint64_t ranges_ahead = 0;  // A bit for each of that array's that it has yet to open.
     // In those. A *portion* is a range, or a part of one that has very many records.
     std::uint32_t portions = 0;
     Duration per_portion{};
   };
-  Outlook outlook() const;  // For the present paced sweep.
+  Progress progress() const;  // Of paced sweeps.
 
   struct Given {
     RecordType type;
@@ -145,7 +140,7 @@ class BlockQueues {
   std::size_t blocks_ = 0;
   std::size_t records_ = 0;
   std::size_t most_iterations_ = 0;
-  std::size_t pass_blocks_ = 1;
+  std::size_t most_blocks_ = 0;  // In any.
   std::size_t blocks_since_leave_ = 0;
   Queues queues_;                            // None is empty.
   std::multiset<QueueKey> opening_;          // The first blocks of piles that threads are opening.
@@ -154,7 +149,6 @@ class BlockQueues {
   std::deque<QueueKey> window_{QueueKey{}};  // Oldest first. Empty between paced sweeps.
   std::size_t window_blocks_ = 1;
   std::uint32_t sweeps_ = 0;
-  bool has_swept_ = false;
   bool holds_writes_ = false;
   bool is_between_rounds_ = true;
 };

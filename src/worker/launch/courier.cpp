@@ -130,7 +130,8 @@ void Courier::follow(placement::Plan plan) {
   Exchange& exchange = launch_.exchange();
   exchange.follow_routes(plan);
   exchange.space_rounds(Duration(plan.left_ns));
-  if (exchange.allow_sweeps(plan)) launch_.add_work();
+  const bool is_released = plan.sweep > 0 && launch_.pieces()->begin_sweep();
+  if (exchange.allow_sweeps(plan) || is_released) launch_.add_work();
   const NodeId self = launch_.host().self.node;
   for (const std::vector<placement::Transfer>* transfers : {&plan.routes, &plan.moves}) {
     for (const placement::Transfer& transfer : *transfers) {

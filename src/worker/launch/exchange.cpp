@@ -313,8 +313,7 @@ bool Exchange::file(const exchange::Batch& batch, bool is_own) {
   const exchange::RecordType type = batch.type;
   if (!type.is_listed() && ((launch_.is_on_disk(type.slot) && (type.is_iteration() || !is_own)) ||
                             (type.kind == Kind::kValue && !values_fit())))
-    queues_.pace(kWindowPerThread * (launch_.threads() + 1),
-                 type.is_iteration() ? block_count(type) / launch_.message().nodes.size() : 1);
+    queues_.pace(kWindowPerThread * (launch_.threads() + 1));
   exchange::BlockQueues& queues = type.is_listed() ? listed_writes_ : queues_;
   const bool needs_room = queues.add(batch, block_count(type), is_own);
   if (queues.awaits_round() && has_long_queues()) queues.allow_rounds(1);

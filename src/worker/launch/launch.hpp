@@ -82,10 +82,10 @@ class Launch final : public LaunchState, public std::enable_shared_from_this<Lau
   void note_caller(NodeId node);
   void reply_to(Done<Outcome> done);
 
-  // Whether all its threads rest, all that they sent has arrived, and no sweep is due.
+  // Whether all its threads rest, and all that they sent has arrived.
   bool is_idle() {
     return do_all_rest() && !handing_.has_any_to_pass_on() && !exchange_.has_unarrived() &&
-           !exchange_.awaits_round() && !shared_sweep_->is_due(*this);
+           !exchange_.awaits_round();
   }
   // All that has been reported.
   Outcome outcome();

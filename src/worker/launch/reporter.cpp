@@ -82,7 +82,8 @@ void Reporter::answer() {
 }
 
 bool Reporter::awaits_sweep() const {
-  return !launch_.exchange().queues().empty() || launch_.resumption().is_held();
+  return !launch_.exchange().queues().empty() || launch_.resumption().is_held() ||
+         (launch_.pieces() != nullptr && launch_.pieces()->awaits_sweep());
 }
 
 placement::WorkerLoad Reporter::load(bool is_busy) {

@@ -5,37 +5,22 @@
 namespace tarn::worker {
 namespace {
 
-// Records that trickle in gather for a while, or each would get a read and an answer of its own.
-constexpr double kAgePerPause = 64;
-constexpr double kLongestPauseNs = 100e6;
-
-bool has_only_sweeps_left(const std::shared_ptr<Launch>& member) {
-  const Pieces& pieces = *member->pieces();
-  return ((pieces.left() == 0 || pieces.follows_sweep()) && member->exchange().scouts == 0) ||
-         member->do_all_rest();
+bool has_only_sweeps_to_come(const std::shared_ptr<Launch>& member) {
+  Exchange& exchange = member->exchange();
+  return (member->pieces()->left() == 0 || member->pieces()->awaits_sweep()) &&
+         exchange.scouts == 0 && !exchange.queues().progress().is_sweeping;
 }
 
-bool is_sweeping(const std::shared_ptr<Launch>& member) {
-  return ((member->pieces()->left() > 0 && !member->pieces()->awaits_sweep()) ||
-          member->exchange().queues().progress().is_sweeping) &&
-         !member->do_all_rest();
-}
-
-bool has_iterations_for_sweep(Launch& member) {
-  const exchange::BlockQueues& queues = member.exchange().queues();
+bool has_iterations_for_sweep(const std::shared_ptr<Launch>& member) {
+  const exchange::BlockQueues& queues = member->exchange().queues();
   return queues.is_paced() && queues.iterations() > 0 && !queues.has_given();
-}
-
-bool awaits_first_sweep(Launch& member) {
-  const exchange::BlockQueues::Progress progress = member.exchange().queues().progress();
-  return member.pieces()->awaits_sweep() ||
-         (has_iterations_for_sweep(member) && !progress.has_swept && !progress.is_sweeping);
 }
 
 bool are_between_sweeps(std::span<const std::shared_ptr<Launch>> members) {
   return !members.empty() && std::ranges::all_of(members, [](const auto& member) {
-    return has_only_sweeps_left(member) && !is_sweeping(member) && !awaits_first_sweep(*member) &&
-           !member->handing().awaits_records();
+    return has_only_sweeps_to_come(member) && !member->pieces()->awaits_sweep() &&
+           !member->handing().awaits_records() &&
+           (member->exchange().queues().progress().has_swept || !has_iterations_for_sweep(member));
   });
 }
 
@@ -44,73 +29,51 @@ bool are_between_sweeps(std::span<const std::shared_ptr<Launch>> members) {
 SharedSweep::Members SharedSweep::members() const {
   Members all;
   for (const std::weak_ptr<Launch>& weak : members_) {
-    const std::shared_ptr<Launch> member = weak.lock();
-    if (!member || member->is_over() || member->pieces() == nullptr) continue;
-    if (member->resumption().is_held() || member->message().members > members_.size()) return {};
-    all.push_back(member);
+    const std::shared_ptr<Launch>& member = all.emplace_back(weak.lock());
+    if (!member || member->is_over() || member->pieces() == nullptr ||
+        member->workspace().lot() != nullptr || member->resumption().is_held() ||
+        member->message().members != members_.size())
+      return {};
   }
   return all;
 }
 
 void SharedSweep::follow(const Launch& member, const placement::Plan& plan) {
-  const Leave last = std::exchange(leaves_[member.ref().member], {plan.sweep, plan.passes});
-  is_following_up_ &= plan.sweep <= last.sweeps;
+  passes_[member.ref().member] = plan.passes;
+  has_new_plan_ |= plan.passes > 0;
+  is_following_up_ &= plan.sweep <= sweeps_;
+  sweeps_ = std::max(sweeps_, plan.sweep);
   for (const placement::Help& help : plan.helps) {
     if (help.from != member.host().self.node) continue;
     const Members all = members();
-    if (const std::optional<LastRange> given = find_last_range(all))
-      for (const auto& one : all) one->handing().give(given->range, given->handed, help.to);
+    if (const std::optional<LastRange> last = find_last_range(all))
+      for (const auto& one : all) one->handing().give(last->range, last->handed, help.to);
   }
 }
 
-// One that pauses counts as idle, so the pause ends at once if all others are.
-bool SharedSweep::is_due(Launch& member) {
-  if (member.pieces() == nullptr || member.resumption().is_held()) return false;
-  return member.pieces()->awaits_sweep() ||
-         (has_iterations_for_sweep(member) && (!is_pausing_ || awaits_first_sweep(member)) &&
-          member.exchange().queues().progress().passes < leaves_[member.ref().member].passes);
-}
-
-// Members begin together, so that they share each read. One whose first records come late catches
-// up with the others. One that is not due may have ended, and must not be woken.
+// A member with nothing to sweep may have ended, and must not be woken.
 void SharedSweep::review() {
+  if (!has_new_plan_) return;
   const Members all = members();
-  Members due;
-  std::ranges::copy_if(all, std::back_inserter(due), [&](const auto& one) { return is_due(*one); });
-  if (due.empty() || !std::ranges::all_of(all, has_only_sweeps_left)) return;
-  if (std::ranges::any_of(due, [](const auto& one) { return awaits_first_sweep(*one); })) {
-    std::erase_if(due, [](const auto& one) { return !awaits_first_sweep(*one); });
-    is_following_up_ = false;
-  } else if (std::ranges::any_of(all, is_sweeping)) {
+  const auto holds_back = [this](const std::shared_ptr<Launch>& member) {
+    return !has_only_sweeps_to_come(member) ||
+           (has_iterations_for_sweep(member) &&
+            member->exchange().queues().progress().passes >= passes_[member->ref().member]);
+  };
+  if (std::ranges::none_of(all, has_iterations_for_sweep) || std::ranges::any_of(all, holds_back))
     return;
-  } else {
-    is_following_up_ = are_between_sweeps(all);
-    pause(*due.front());
-  }
-  for (const auto& member : due) {
-    member->pieces()->begin_sweep();
+  has_new_plan_ = false;
+  is_following_up_ = are_between_sweeps(all);
+  for (const auto& member : all) {
+    if (!member->pieces()->begin_sweep() && !has_iterations_for_sweep(member)) continue;
     member->report({.traffic = {.own_sweeps = 1}});
     member->exchange().sweep_again();
   }
 }
 
-void SharedSweep::pause(Launch& member) {
-  const double pause_ns = std::min(member.age_ns() / kAgePerPause, kLongestPauseNs);
-  is_pausing_ = true;
-  member.host().loop.after(Duration(static_cast<Duration::rep>(pause_ns)),
-                           [weak = member.weak_from_this()] {
-                             const std::shared_ptr<Launch> alive = weak.lock();
-                             if (!alive) return;
-                             alive->shared_sweep().is_pausing_ = false;
-                             alive->shared_sweep().review();
-                           });
-}
-
 void SharedSweep::describe(placement::WorkerLoad& load) {
   const Members all = members();
   load.may_help = is_following_up_ || are_between_sweeps(all);
-  load.is_taking =
-      std::ranges::any_of(all, [](const auto& one) { return one->handing().awaits_records(); });
   const std::optional<LastRange> last = find_last_range(all);
   if (!last) return;
   load.ranges_ahead = last->count;
@@ -123,14 +86,14 @@ std::optional<SharedSweep::LastRange> SharedSweep::find_last_range(const Members
   Slot& slot = last.handed.slot;
   std::uint64_t ahead = 0;
   for (const auto& member : members) {
-    const exchange::BlockQueues::Outlook outlook = member->exchange().queues().outlook();
-    if (outlook.ranges_ahead == 0 || (ahead != 0 && outlook.slot != slot)) continue;
-    slot = outlook.slot;
-    ahead |= outlook.ranges_ahead;
-    last.time = std::max(last.time, outlook.per_portion);
-    last.count = std::max(last.count, outlook.portions);
+    const exchange::BlockQueues::Progress progress = member->exchange().queues().progress();
+    if (progress.ranges_ahead == 0 || (ahead != 0 && progress.slot != slot)) continue;
+    slot = progress.slot;
+    ahead |= progress.ranges_ahead;
+    last.time = std::max(last.time, progress.per_portion);
+    last.count = std::max(last.count, progress.portions);
   }
-  if (ahead == 0 || members.front()->workspace().lot() != nullptr) return std::nullopt;
+  if (ahead == 0) return std::nullopt;
   last.range = std::bit_width(ahead) - 1;
 
   const Launch& launch = *members.front();

@@ -1,8 +1,8 @@
 // One worker's sweeps of the disk for a loop, or for all the loops of a convoy, which share them.
 //
-// A worker *goes round*: it begins a sweep as soon as it has nothing else to do, and asks nobody.
-// Only after a few passes over its blocks does it wait for leave, which comes when all are idle. It
-// also gives ranges away, or helps with others', for all the loops at once.
+// While most workers would only wait for a few, each *goes round* without leave: it begins its next
+// sweep as soon as it has nothing else to do. It also gives ranges away, or helps with others', for
+// all the loops at once.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -23,8 +23,6 @@ class SharedSweep {
   void add(std::weak_ptr<Launch> member) { members_.push_back(std::move(member)); }
 
   void follow(const Launch& member, const placement::Plan& plan);
-  // Whether it has work for a sweep that needs no leave.
-  bool is_due(Launch& member);
   // For whenever the worker may have run out of work.
   void review();
   void describe(placement::WorkerLoad& load);
@@ -37,10 +35,6 @@ class SharedSweep {
 
  private:
   using Members = std::vector<std::shared_ptr<Launch>>;
-  struct Leave {
-    std::uint32_t sweeps = 0;
-    std::uint8_t passes = 1;
-  };
   struct LastRange {
     std::uint32_t range = 0;
     HandedRange handed;
@@ -48,15 +42,16 @@ class SharedSweep {
     Duration time{};          // That each takes.
   };
 
-  // Those that are running. Empty until all have come, and while any resends its sealed work.
+  // Empty unless all have come, and are running.
   Members members() const;
-  void pause(Launch& member);
   std::optional<LastRange> find_last_range(const Members& members);
 
   std::vector<std::weak_ptr<Launch>> members_;
-  std::map<std::uint8_t, Leave> leaves_;  // By member, as in its last plan.
-  bool is_pausing_ = false;               // It has only just begun to follow up.
-  bool is_following_up_ = false;          // It has gone round, for what an earlier sweep left.
+  std::map<std::uint8_t, std::uint8_t> passes_;  // By member, as in its last plan.
+  // It goes round at most once for each plan, or a trickle of records would each get an answer.
+  bool has_new_plan_ = false;
+  bool is_following_up_ = false;  // It has gone round, for what an earlier sweep left.
+  std::uint32_t sweeps_ = 0;      // That it has had leave for.
   std::map<Slot, std::vector<BlockNumber>> own_blocks_;  // In order.
 
   mutable std::mutex mutex_;

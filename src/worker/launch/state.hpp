@@ -33,7 +33,6 @@ class LaunchState : public LaunchContext {
   std::uint64_t work_mark() const { return mark_; }
   bool has_added_work() const { return mark_ > 0; }
   void rest(std::uint64_t mark, Outcome outcome);
-  bool do_all_rest();
 
   void give_up(Status status, std::optional<NodeId> suspect = {}) {
     report({.status = std::move(status), .suspect = suspect});
@@ -67,6 +66,9 @@ class LaunchState : public LaunchContext {
 
   // Calls `use` with all that has been reported, while nothing more can be.
   void with_outcome(absl::FunctionRef<void(Outcome&)> use);
+
+ protected:
+  bool do_all_rest();
 
  private:
   // Both come with the mutex held, and so must only post.

@@ -17,8 +17,7 @@ auto& entry_for(Values& values, Use use) {
 
 // Why a thread of the launch has found nothing to do.
 Use idle_use_in(Launch& launch, bool is_idle, const Peers::Call* oldest) {
-  if (launch.shared_sweep().is_due(launch) && !launch.exchange().queues().progress().is_sweeping)
-    return Use::kPlan;
+  if (launch.pieces() != nullptr && launch.pieces()->awaits_sweep()) return Use::kPlan;
   if (is_idle) return launch.exchange().queues().empty() ? Use::kRecords : Use::kPlan;
   if (!launch.exchange().has_credit()) return Use::kCredit;
   if (oldest != nullptr && oldest->is_pure) return Use::kPeers;
