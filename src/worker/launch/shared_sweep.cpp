@@ -81,7 +81,10 @@ void SharedSweep::describe(placement::WorkerLoad& load) {
 }
 
 // A block that the store lacks must be copied from here, which saves this worker nothing.
+// A vast array's blocks are listed only for a sweep that has about a record for each.
 std::optional<SharedSweep::LastRange> SharedSweep::find_last_range(const Members& members) {
+  constexpr std::size_t kBlocksAlwaysListed = 1 << 16;
+  std::size_t records = 0;
   LastRange last{.handed = {detail::kNoSlot}};
   Slot& slot = last.handed.slot;
   std::uint64_t ahead = 0;
@@ -92,12 +95,16 @@ std::optional<SharedSweep::LastRange> SharedSweep::find_last_range(const Members
     ahead |= progress.ranges_ahead;
     last.time = std::max(last.time, progress.per_portion);
     last.count = std::max(last.count, progress.portions);
+    records += member->exchange().queues().iterations();
   }
   if (ahead == 0) return std::nullopt;
   last.range = std::bit_width(ahead) - 1;
 
   const Launch& launch = *members.front();
   const layout::Layout& layout = launch.array(slot).layout;
+  const std::size_t usual_part = layout.block_count() / launch.message().nodes.size();
+  if (!own_blocks_.contains(slot) && usual_part > std::max(records, kBlocksAlwaysListed))
+    return std::nullopt;
   const auto [own, is_new] = own_blocks_.try_emplace(slot);
   if (is_new) {
     for (const auto& some : launch.workspace().homes().blocks_on(launch.host().self.node, layout))

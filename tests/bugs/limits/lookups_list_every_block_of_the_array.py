@@ -1,6 +1,5 @@
 """Scattered reads of one map of a huge, nearly empty array succeed, and keep within --memory."""
 
-# Open bug: expected to fail.
 from _watch import PRELUDE, as_user, samples_while
 from rig import Cluster, program, undecided, verdict
 
