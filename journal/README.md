@@ -6,6 +6,8 @@ and many end with the finer rules that the manual leaves out.
 
 ## The nightly run
 
+- [Why the nightly's machines are half idle](idle-machines.md)
+- [Why bodies wait for a core beside idle cores](run-queues.md)
 - [What the fixes since 0.6.0 cost](cost-of-the-fixes-since-0.6.0.md)
 - [Where the nightly's time goes on 400 machines](where-the-time-goes.md)
 - [What a machine pays for the nightly run](machine-budget.md)
@@ -53,6 +55,8 @@ and many end with the finer rules that the manual leaves out.
 
 ## Scattered loops and the cost model
 
+- [Checking the cost model's predictions](checked-predictions.md)
+- [What a scattered step waits for among 128 machines](local-sweeps.md)
 - [Choosing where a call runs](decision-rule.md)
 - [Shipping code, and where blocks live](code-shipping.md)
 - [Batching reads without help](batching.md)
@@ -67,6 +71,8 @@ and many end with the finer rules that the manual leaves out.
 
 ## Slow and lost machines
 
+- [What five ways of moving work gain](trial-of-five-mechanisms.md)
+- [What one lost machine costs a scattered step](one-lost-machine.md)
 - [Lots and receipts](lots.md)
 - [Lending a stencil's tiles](lent-tiles.md)
 - [Repeating scattered loops](repeating-scattered-loops.md)
@@ -123,6 +129,7 @@ and many end with the finer rules that the manual leaves out.
 
 ## Named steps
 
+- [What a ledger can't know](what-a-ledger-cannot-know.md)
 - [Five rules for jobs, with one owner each](five-rules-for-jobs.md)
 - [A ledger for each job](ledger.md)
 - [Named steps go by two kinds of evidence](named-steps-need-proof.md) (**superseded** by [ledger](ledger.md))
@@ -150,7 +157,8 @@ and many end with the finer rules that the manual leaves out.
 ## Python and files
 
 - [One world for a graph, and a witness beneath it](world-and-witness.md)
-- [A replacement depends on its thread's first read of the array](past-reads.md)
+- [A replacement depends on its program's first read of the array](past-reads.md)
+- [Sending installed packages' options was built, and lost](options-of-installed-packages.md)
 - [Files and Python](files.md)
 - [How an export restores exactly](exact-backups.md)
 - [Imports and exports on the nodes](imports-on-nodes.md)
@@ -170,6 +178,7 @@ and many end with the finer rules that the manual leaves out.
 - [Who may touch an array](access-control.md)
 - [The limits that remain between users](limits-between-users.md)
 - [Limits on a shared machine](shared-machines.md)
+- [Making a crowd cheap](cheap-crowds.md)
 - [Classes, admission and idle programs](classes.md)
 - [Running many local nodes](local-cluster.md)
 - [The Slurm script, under a real Slurm](slurm.md)
