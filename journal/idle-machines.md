@@ -59,3 +59,62 @@ shorten the run, now that workers begin their sweeps by themselves? And what doe
 ## The sixth question
 
 What do all the changes that were kept gain over 0.6.0, on the same 128 machines in turn, beyond memory and in it? Sets of 8 of them give the weak scaling.
+
+## The answers
+
+The first five are in [run queues](run-queues.md), [the trial of five mechanisms](trial-of-five-mechanisms.md), [local sweeps](local-sweeps.md), [checked predictions](checked-predictions.md),
+[cheap crowds](cheap-crowds.md) and [one lost machine](one-lost-machine.md). For the sixth, the runs below shared one set of 128 machines, with the programs on one more. Each had a new cluster.
+All printed the reference's lines. *Kept* is the engine of 8e8ef039, but for its fix for vast arrays. *Local sweeps* is 1fb42d24, which also has 7f195de9 and 65b59ca2.
+
+**The nightly is no quicker than the noise, and every target for it is missed.**
+
+| beyond memory | seconds, with the run's place in the order | median | scattered steps, mean | the fill and the small sums |
+|---|---|---|---|---|
+| 0.6.0 | 79.1 (1), 77.5 (3), 70.8 (5), 93.8 (10) | 78.3 | 19.1 | 6.1, 6.5, 5.9, 11.3 |
+| local sweeps | 88.8 (2), 75.8 (4), 87.8 (6), 113.4 (8), 99.7 (12) | 88.8 | 21.5 | |
+| kept | 75.5 (9), 91.1 (11), 68.9 (13) | **75.5** | 18.1 | 5.2, 12.5, 4.8 |
+| kept, in 16 sets of 8 side by side | 35.6 to 48.1 | 41.6 | | 2.9 in the median |
+
+So local sweeps were taken out again. The kept engine has only one run of 0.6.0 between its own, and that one lost a worker. The seventh run had a power cut.
+
+| | 0.6.0 | kept | target |
+|---|---|---|---|
+| beyond memory, over 0.6.0's time; weak scaling | 52% in the study | 0.96; 55% | 0.6; 75% |
+| in memory, in turn | 33.8, 35.8, 30.0 s | 34.0, 33.0, 28.3 s: 0.98 | 0.7 |
+| its weak scaling, where sets of 8 took 16.4 s (14.9 to 20.8) | 47% in the study | 50% | 70% |
+| the fill and small sums, over their time on 8 | 3.7 in the study | 1.8 | 1.5 |
+| a power cut after the scattered step, over the same run without its replay | up to 1.7 | 1.19, 1.23 and 1.27, on three sets and earlier builds | 1.15 |
+
+400 machines were not run.
+
+## The table now
+
+This is the kept engine's median run: **75.5 s, or 5.0 times the limit of 15.** Links were not timed again. Phases under a second are left out.
+
+| phase | began | half | 90% | last | computing | no core | disk or store | sending | waiting for others | already done | why the last were last |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| fill | 0.1 | 1.5 | 2.1 | 2.9 | 52% | 5% | 3% | 0% | 13% | 28% | equal work, with nothing stolen |
+| stencil | 3.0 | 9.2 | 11.3 | **21.6** | 19% | 29% | 17% | 0% | 17% | 18% | one machine at 0.42 of the usual speed with 0.89 of the work, and a neighbour that waited for it |
+| scattered step | 25.0 | 14.1 | 14.2 | 14.8 | 34% | 29% | 11% | 2% | 22% | 2% | that machine, with 0.36 of the work |
+| the calls' save, beside the next stencil | 40.8 | 1.7 | 2.5 | 6.8 | 3% | 7% | 5% | 54% | 0% | 30% | the same |
+| stencil | 41.1 | 9.2 | 10.3 | 11.2 | 20% | 33% | 28% | 0% | 7% | 12% | the same, with 0.20 of the work |
+| scattered step | 52.8 | 18.8 | 19.3 | 20.5 | 26% | 23% | 9% | 2% | **37%** | 4% | the same, with 0.24 |
+| sum of `hits` | 73.3 | 0.2 | 0.2 | 1.0 | 11% | 53% | 10% | 0% | 2% | 24% | the same |
+
+Of the mean machine's four cores, bodies had 0.41, the rest of Tarn 0.60, and tunnels and the kernel 0.77. Hosts stole 0.12, and 2.11 were idle, as before.
+
+## What stands in the way
+
+1. **The waits are tails, which the marks above hide.** No machine is done with a scattered step until all are. Four fifths of its records have run after 8 to 10 s, and the rest is a few slow machines'
+   records and writes, which can only be made at their homes. Changing who waits for which plan did not shorten that.
+2. **There is always a next slowest.** Machines are slow through their hosts, their cores or their disks, at 0.35 to 0.6 of the usual speed. [Leaving up to 20 out](run-queues.md#leaving-starved-machines-out) gained nothing in all.
+3. **The first stencil reads what only its homes have,** so little can be lent. Its tail is 2 to 24 s after the 90% mark. A run of many cycles pays that once.
+4. **Up to the 90% mark a stencil is bound by traffic.** It sends 1.6 GB from each machine, and keeps three of four cores busy, over a third of that in tunnels. Sets of 8 already take 2.8 times the limit, so 0.6 of the old time would need 89% weak scaling.
+5. **Single runs differ by a third on the same machines,** so a gain of 5% would take dozens of runs to show.
+
+## A lead that is open
+
+In the fill, one to three machines' disks sometimes stall for 3 to 6 s, and the fill may then start again without them. On this set that happened in 6 of 9 runs of the newer builds, and in none of 0.6.0's four.
+The spill file's code has not changed, and each run began seconds after the last one's data was removed. We have not found whether it is chance.
+
+0.6.0's slow run stopped a worker "as its program was silent for 3 s", though the program was running. That rule has not changed.

@@ -1,5 +1,8 @@
 # What a scattered step waits for among 128 machines
 
+**Local sweeps and replicas that help first lost, and were taken out.** [In turn with 0.6.0](idle-machines.md#the-answers), their steps took 21.5 s on average, against 19.1, and 18.1 without them.
+Where the table below says "kept", that now holds only for its first row.
+
 ## The problem
 
 Beyond memory, the nightly run's scattered step took 19 s on 128 machines, and 9.7 on 8. The report put 27 to 31% of the threads' time down to `plan`, the wait for leave to sweep.
@@ -54,7 +57,7 @@ Sixteen nodes on one machine, slowed to drawn speeds, took 12.3 s with replicas 
 - **The slowest node became a helper.** It had run no record yet, so its records seemed to take no time, and a helper may never give. The step took 18 to 21 s against 14. A helper must now have run half as many records as the median worker.
 - A pass was as long as the worker's longest sweep. One that had given most ranges away so used up its three passes at once, and waited for leave. A pass is now at least a worker's part of the array.
 
-## The rules now
+## The rules that were tried
 
 - A worker begins its first sweep once all its loops have scouted. A loop whose first records come later catches up with the others.
 - It follows up whenever none of its loops is sweeping, but not while any worker scouts, nor twice within 100 ms or a 64th of the loop's age.

@@ -51,4 +51,7 @@ So we counted a node as slow when that share passes 45%, and also took all loops
 | neither, with other trials | 78.7, 91.8, 101.3, 123.6 | 16.3 to 26.8 | 11.2 to 14.1 | 16.6 to 24.7, and 62 beside a hung disk |
 
 The worst runs went, but the best did not improve. With up to 20 machines left out, the last were those with slow cores or a stalled disk, of which there are always more.
-An idle machine's share is also inflated: 13 were set aside at the start, which leaves over a quarter of the groups with two copies. **It was not kept.** It would need many more runs to show a gain of perhaps 5%.
+An idle machine's share is also inflated: 13 were set aside at the start, which leaves over a quarter of the groups with two copies. So a second form, d8a836d6, took only their loops, and only above half.
+
+On another 128 machines, in turn, it took 105.7 and 105.1 s, against 109.4 and 101.4 without it. The first stencil fell from 31.7 and 26.3 s to 24.3 and 17.6. But the second was no quicker, as machines with slow cores were then last,
+and changing homes kept the calls' save from overlapping it. **It was not kept.**
