@@ -18,13 +18,16 @@ three runs in order, in seconds. Every nightly run's lines matched the reference
 Only `flood_front` is outside the old range, by 11% in the median. No fix was timed alone. The likely cause is that a resident loop now has its
 [rights checked](bugs/resident-step-heard-nothing.md) when it first reads a block.
 
+Later, 8e8ef039 ran the same way beside 3cbda2d2. The medium nightly's medians were 3.03, 3.14 and 2.68 s, against 3.29, 3.31 and 3.44. Its slowest round took 3.35, against 3.86.
+The host was busy during one run of each. [Cheap crowds](cheap-crowds.md) has `bench users`.
+
 ## Not timed on an idle machine
 
 - Dask's jobs took 1.07 times as long in a fresh program and 1.03 in a running one, in one run each on a busy machine. An earlier form gave 1.09 and 1.20. Those with a witness
   take 1.2 to 1.4 times as long, and a graph with a global of 50,000 small objects about three times.
 - A resident loop now looks up every pointer that its globals lead to. With a table of 30,000 vectors, a tester's 200 small loops took 1.13 s against 0.16. With 60,000 they stay on
   the workers, and took 5.3 s against 0.37. [Most of that is gone](bugs/global-table-slowed-small-loops.md).
-- `bench users`, backups, named steps, lazy xarray, and steps that look at what an impure body has written.
+- Backups, named steps, lazy xarray, and steps that look at what an impure body has written.
 
 ## Formats and availability
 
