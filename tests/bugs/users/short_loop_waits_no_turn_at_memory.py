@@ -32,7 +32,7 @@ cluster = Cluster(3, "--threads", 1, "--memory", "1000M")
 cluster.env["TARN_POLICY"] = "workers"
 if cluster.run(job, 0).returncode:
     undecided("the array was not made")
-for _ in range(10):
+for _ in range(14):  # Nine or ten fit on a node.
     cluster.start(job, 1_000_000)
 
 
